@@ -21,6 +21,10 @@
       <artifactId>shardlog-bucket</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-host</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
       <scope>compile</scope>

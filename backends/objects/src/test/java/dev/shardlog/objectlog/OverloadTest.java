@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.testkit.Cpu;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.OverloadTrial;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
@@ -47,9 +48,13 @@ class OverloadTest {
                 .orElseThrow();
     }
 
-    private void assertRecovers() {
+    private long longestWaitMsOnceCalm() {
         trial.run(CALM, Duration.ofSeconds(5));
-        long waitMs = trial.run(CALM, Duration.ofSeconds(3)).longestWaitMs();
+        return trial.run(CALM, Duration.ofSeconds(3)).longestWaitMs();
+    }
+
+    private void assertRecovers() {
+        long waitMs = longestWaitMsOnceCalm();
         System.out.printf(">> the longest wait was %d ms before, and %d after%n", normalWaitMs, waitMs);
         assertThat(waitMs).isLessThan(normalWaitMs * 3 / 2);
     }
@@ -60,6 +65,16 @@ class OverloadTest {
         assertThat(trial.run(2 * best, Duration.ofSeconds(10)).bytesPerSecond()).isGreaterThan(0.85 * best);
         assertRecovers();
         assertThat(scene.bucket.keys("fences/")).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "hang-16", failsWith = "the longest wait after the overload")
+    void noWaitPassesHalfASecondOnceTheOverloadIsOver() {
+        trial.run(2 * findBestGoodput(), Duration.ofSeconds(10));
+
+        assertThat(longestWaitMsOnceCalm())
+                .as("the longest wait after the overload")
+                .isLessThan(500);
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.shardlog.bucket.Impose;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.Status;
+import dev.shardlog.host.PortBlock;
 import dev.shardlog.host.Trust;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.LocalCluster;
@@ -27,12 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster that a run drives: one that it has started and will remove, or one that runs already. */
 public final class Site implements AutoCloseable {
-    /** Some systems give outgoing connections any port from 16,384 up, which a restarting node would find taken. */
-    private static final int FIRST_PORT = 11_000;
-
-    private static final int PORT_STEP = 200;
-    private static final int PORT_TRIES = 20;
-
     /** From this many writes a second, page faults in a growing heap show in the p99. */
     private static final double HEAVY_RATE = 20_000;
 
@@ -77,21 +72,29 @@ public final class Site implements AutoCloseable {
         if (dir != null && LocalCluster.exists(dir)) {
             throw Failure.conflict(dir + " holds a cluster already; name another folder, or use it with --url");
         }
+        boolean chosen = port != null || scenario.cluster().containsKey("port");
+        PortBlock ports = chosen ? null : PortBlock.forCluster(options.mostPorts());
         // Not the system's temporary folder, which may be in memory, where an fsync costs nothing.
         Path folder = dir == null ? Files.createTempDirectory(Path.of("").toAbsolutePath(), ".shardlog-run-") : dir;
-        Runnable removeFolder = dir == null ? () -> Folders.delete(folder) : () -> {};
+        Runnable release = () -> {
+            if (dir == null) {
+                Folders.delete(folder);
+            }
+            if (ports != null) {
+                ports.close();
+            }
+        };
         Nodes nodes;
         try {
-            boolean chosen = port != null || scenario.cluster().containsKey("port");
-            LocalCluster cluster = chosen
-                    ? create(folder, options, Objects.requireNonNullElse(port, options.port()))
-                    : createOnFreePorts(folder, options);
+            int first = ports == null ? Objects.requireNonNullElse(port, options.port()) : ports.first();
+            LocalCluster cluster = LocalCluster.create(
+                    folder, options.with(Map.of("port", first)), LocalCluster.Lifetime.THIS_PROCESS);
             boolean fragile = randomFaults
                     || scenario.timeline().stream()
                             .anyMatch(event -> event instanceof Event.Kill kill && kill.loseUnsynced());
             nodes = new Nodes(cluster, folder, scenario.objectStore(), fragile);
         } catch (IOException | RuntimeException failed) {
-            removeFolder.run();
+            release.run();
             throw failed;
         }
         Site site = new Site(
@@ -101,7 +104,7 @@ public final class Site implements AutoCloseable {
                 nodes,
                 () -> {
                     nodes.close();
-                    removeFolder.run();
+                    release.run();
                 });
         try {
             nodes.up();
@@ -157,23 +160,5 @@ public final class Site implements AutoCloseable {
     public void close() {
         api.close();
         cleanUp.close();
-    }
-
-    private static LocalCluster createOnFreePorts(Path folder, ClusterOptions options) throws IOException {
-        for (int tried = 0; ; tried++) {
-            try {
-                // Ports are bound a moment after they are found free, so runs that start together begin apart.
-                int range = (int) ((ProcessHandle.current().pid() + tried) % PORT_TRIES);
-                return create(folder, options, FIRST_PORT + range * PORT_STEP);
-            } catch (Failure failure) {
-                if (failure.kind() != Failure.Kind.CONFLICT || tried == PORT_TRIES) {
-                    throw failure;
-                }
-            }
-        }
-    }
-
-    private static LocalCluster create(Path folder, ClusterOptions options, int port) throws IOException {
-        return LocalCluster.create(folder, options.with(Map.of("port", port)), LocalCluster.Lifetime.THIS_PROCESS);
     }
 }

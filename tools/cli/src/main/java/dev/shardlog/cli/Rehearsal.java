@@ -7,6 +7,7 @@ import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.host.PortBlock;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.ClusterOptions;
@@ -15,8 +16,6 @@ import dev.shardlog.node.config.PrivateFiles;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Invariants;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,7 +31,6 @@ import java.util.stream.Stream;
  */
 public final class Rehearsal {
     private static final Duration LIMIT = Duration.ofSeconds(90);
-    private static final int PORTS = 24;
     private static final String INDEX = "products";
 
     private Rehearsal() {}
@@ -44,7 +42,8 @@ public final class Rehearsal {
         Path dir = Path.of(words[0]);
         ClusterOptions options =
                 ClusterOptions.DEFAULT.with(Map.of("shards", 2, "writers", 1, "indexers", 1, "retention", "1s"));
-        Blueprint blueprint = Blueprint.onLoopback(options, null, freePorts()::get);
+        PortBlock ports = PortBlock.forCluster(options.mostPorts());
+        Blueprint blueprint = Blueprint.onLoopback(options.with(Map.of("port", ports.first())), null);
         blueprint.create(dir);
         List<Node> nodes = new ArrayList<>();
         for (NodeConfig node : blueprint.nodes()) {
@@ -75,6 +74,7 @@ public final class Rehearsal {
         for (Node node : nodes) {
             node.close();
         }
+        ports.close();
         System.exit(0);
     }
 
@@ -92,18 +92,6 @@ public final class Rehearsal {
         await(api.search(INDEX, "{\"query\": {\"match\": {\"title\": \"kettle\"}}}"));
         await(api.count(INDEX, "{\"query\": {\"range\": {\"price\": {\"lt\": 30}}}}"));
         await(api.shards());
-    }
-
-    private static List<Integer> freePorts() throws IOException {
-        List<ServerSocket> held = new ArrayList<>();
-        while (held.size() < PORTS) {
-            held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-        }
-        List<Integer> ports = held.stream().map(ServerSocket::getLocalPort).toList();
-        for (ServerSocket socket : held) {
-            socket.close();
-        }
-        return ports;
     }
 
     private static void watchTheTime() {

@@ -43,7 +43,7 @@ class UpgradeTest {
     private final HttpClient http = HttpClient.newHttpClient();
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
     void everythingThatAReleaseStoredOpensWhole(String release) throws Exception {
         unpack(release);
         JsonNode expected = ApiJson.MAPPER.readTree(dir.resolve("expected.json"));

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,37 +55,26 @@ public final class Blueprint {
 
     /** The bucket is an outside one, or null for the bundled store. */
     public Blueprint(ClusterOptions options, List<Site> sites, @Nullable OutsideBucket outside) {
-        this(options, sites, outside, nth -> options.port() + nth);
-    }
-
-    private Blueprint(
-            ClusterOptions options, List<Site> sites, @Nullable OutsideBucket outside, IntUnaryOperator ports) {
         check(
                 (outside == null) == (options.objectStores() > 0),
                 "object_stores",
                 outside == null ? "must be at least 1 unless a bucket is given" : "must be 0 beside a 'bucket'");
         this.options = options;
         this.secrets = Secrets.generate(outside);
-        this.seats = seat(sites, ports);
+        this.seats = seat(sites, options.port());
         BucketPlace bucket = outside == null ? bundledBucket(seats) : outside.place();
         this.nodes = seats.stream().map(seat -> configure(seat, bucket)).toList();
     }
 
     /** Puts every node on this machine's loopback interface, in imagined zones. */
     public static Blueprint onLoopback(ClusterOptions options, @Nullable OutsideBucket outside) {
-        return onLoopback(options, outside, nth -> options.port() + nth);
-    }
-
-    /** {@code ports} gives the port for each number from 0, of which a node takes at most two. */
-    public static Blueprint onLoopback(
-            ClusterOptions options, @Nullable OutsideBucket outside, IntUnaryOperator ports) {
         List<Site> sites = new ArrayList<>();
         for (Role role : Role.values()) {
             for (int node = 0; node < options.count(role); node++) {
                 sites.add(new Site(role, "127.0.0.1", options.localZone(node)));
             }
         }
-        return new Blueprint(options, sites, outside, ports);
+        return new Blueprint(options, sites, outside);
     }
 
     public List<NodeConfig> nodes() {
@@ -140,7 +128,7 @@ public final class Blueprint {
     }
 
     /** Numbers each role's nodes, and each host's ports: HTTP ones first, so that the first is a writer's API. */
-    private static List<Seat> seat(List<Site> sites, IntUnaryOperator nthPort) {
+    private static List<Seat> seat(List<Site> sites, int firstPort) {
         List<Site> ordered = sites.stream()
                 .sorted(Comparator.comparing((Site site) -> !NodeConfig.servesApi(site.role()))
                         .thenComparing(Site::role))
@@ -153,14 +141,14 @@ public final class Blueprint {
                 .forEach(site -> ports.merge(site.host(), 1, Integer::sum));
         List<Seat> seats = new ArrayList<>();
         for (Site site : ordered) {
-            int port = nthPort.applyAsInt(ports.merge(site.host(), 1, Integer::sum) - 1);
+            int port = firstPort + ports.merge(site.host(), 1, Integer::sum) - 1;
             check(NodeConfig.isPort(port), "port", "leaves too few ports for the nodes");
             seats.add(new Seat(
                     site.role().label() + "-" + numbers.merge(site.role(), 1, Integer::sum),
                     site,
                     port,
                     NodeConfig.servesHttp(site.role())
-                            ? nthPort.applyAsInt(httpPorts.merge(site.host(), 1, Integer::sum) - 1)
+                            ? firstPort + httpPorts.merge(site.host(), 1, Integer::sum) - 1
                             : null));
         }
         return seats;

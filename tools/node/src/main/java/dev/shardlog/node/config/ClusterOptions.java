@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.runtime.Periods;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -106,6 +107,11 @@ public record ClusterOptions(
             case OBJECT_STORE -> objectStores;
             case INDEXER -> indexers;
         };
+    }
+
+    /** How many ports a cluster on one machine may take. */
+    public int mostPorts() {
+        return 2 * Arrays.stream(Role.values()).mapToInt(this::count).sum();
     }
 
     /** The imagined zone of a role's node on loopback, counting from 0. */
