@@ -116,6 +116,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Simulating everything](simulating-everything.md) | Gateways and indexers run in the simulator, and faults are aimed until a missing guard shows |
 | [The retail catalog](retail-catalog.md) | What it costs beside a real one, and how its searches are judged |
 | [What the new checks cost](cost-of-safety.md) | A few percent of the indexers' CPU, spread thinly, and a cold start that was won back |
+| [What the fixes of 0.4.0 cost](cost-of-correctness.md) | Release 0.3.0 against the new code, on one machine |
 | [Spot measurements](spot-measurements.md) | Loading a file, and following the runbook under load |
 
 ## Bugs
