@@ -10,7 +10,9 @@ import java.time.Duration;
  * @param jitter whether each pause is shortened by a random share, up to half
  * @param patience how long a write may stay unacknowledged before the producer fails for good
  * @param bufferBytes the most that may be unacknowledged; a call beyond it is refused
- * @param auditFraction the share of acknowledged entries that are sent again, to check that they get the same answer
+ * @param auditFraction the share of acknowledged entries that are sent again, to check that they get the same answer.
+ *     That finds a broken deduplication with no fault needed. It is 0 because it adds traffic and saves no write. Raise
+ *     it in tests and benchmarks. Its gain and cost were not measured; journal/producer-table.md has what it checks
  */
 public record ProducerOptions(
         Duration timeout,

@@ -41,9 +41,17 @@ final class BenchCommand extends CliCommand {
             description = "Override a field, as in duration_s=20, cluster.writers=6 or rate=200000 (the peak).")
     private List<String> overrides = new ArrayList<>();
 
+    /**
+     * Tries orders of faults that no timeline lists: 1,600 to 2,000 faults in an hour. It is off because they spoil a
+     * scenario's figures. Turn it on to soak a change to the protocols. See journal/soak.md.
+     */
     @Option(names = "--random-faults", description = "Also draw faults and switches from the scenario's seed.")
     private boolean randomFaults;
 
+    /**
+     * Saves up to 30 s a run. It is off because the report then lacks what cleanup left. Turn it on for repeated runs
+     * that only time writes, as in journal/cost-of-correctness.md.
+     */
     @Option(
             names = "--no-cleanup-wait",
             description = "Do not stay up to 30 s to measure uncollected_fraction, unless a check names it.")

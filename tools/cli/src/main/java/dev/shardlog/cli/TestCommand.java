@@ -15,6 +15,11 @@ final class TestCommand extends CliCommand {
     /** Each module's tests take a JVM with a heap of 2 GB. */
     private static final int MAX_MODULES_AT_ONCE = 6;
 
+    /**
+     * Adds the model check and the comparisons with OpenSearch, MinIO, a browser and stock clients. It is off because
+     * those programs must be installed first, as {@code .ci/run} does. Turn it on before a release. See
+     * journal/bugs/search.md for what the comparison of searches found.
+     */
     @Option(names = "--all", description = "Add the tests that need outside programs, and fail if one is missing.")
     private boolean all;
 

@@ -6,7 +6,12 @@ import dev.shardlog.runtime.Failure;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of {@code switch} that slow it down and guard it. */
+/**
+ * The options of {@code switch} that slow it down and guard it. With them a bad target meets few shards, and is left
+ * with nobody watching; that gain was not measured. All are off by default, since each wave soaks for 10 s where a plain
+ * switch takes about one, and since only the operator knows what waits and refusals are too many. Turn them on for the
+ * first move to a backend under real load. See journal/switch-plans.md.
+ */
 final class PaceOptions {
     @Option(names = "--canary", paramLabel = "N", description = "Move this many shards first, spread over the writers.")
     private int canary;

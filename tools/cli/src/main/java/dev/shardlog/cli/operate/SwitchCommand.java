@@ -39,6 +39,11 @@ public final class SwitchCommand extends CliCommand {
     @Option(names = "--dry-run", description = "Check the target and print the plan, but order nothing.")
     private boolean dryRun;
 
+    /**
+     * Gets shards off a backend when the target is slow, or some writers cannot reach it. It is off because those
+     * writers' shards may then wait; the check that it relaxes costs about 0.1 s. Pass it when staying is worse. See
+     * journal/switch-plans.md.
+     */
     @Option(names = "--force", description = "Go ahead even if only some writers can use the target, or it is slow.")
     private boolean force;
 

@@ -26,9 +26,16 @@ import tools.jackson.databind.node.ObjectNode;
  * @param zones how many zones the nodes of a local cluster are dealt into; an older cluster's file lacks it
  * @param backend where every shard's log starts
  * @param retention such as {@code 5s} or {@code 48h}
- * @param objectLatency {@code local} or {@code s3}
- * @param timingScale what the nodes' timeouts are multiplied by; an older cluster's file lacks it
- * @param reserveMemory whether local nodes take their heaps from the system as they start
+ * @param objectLatency {@code local} or {@code s3}; see {@link NodeConfig#objectLatency}
+ * @param timingScale see {@link NodeConfig#timingScale}; an older cluster's file lacks it
+ * @param allowFaults see {@link NodeConfig#allowFaults}
+ * @param tls whether every port speaks TLS. It is off for {@code up}, whose nodes listen only on loopback, so that
+ *     clients need no certificate; it costs about 5% of the nodes' CPU, within the noise of the runs. Turn it on to
+ *     rehearse a real cluster. {@code init} has it on. See journal/tls.md
+ * @param reserveMemory whether local nodes take their heaps from the system as they start. Heaps that grew page by page
+ *     gave pauses of up to 225 ms at 400,000 writes a second; the gain was not measured apart from other changes. It is
+ *     off because even an idle node then holds about 1 GB. Turn it on from 20,000 writes a second, as {@code bench}
+ *     does. See journal/memory-and-stalls.md
  */
 public record ClusterOptions(
         int shards,

@@ -21,7 +21,19 @@ import java.util.List;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
-/** One node's configuration file. Its paths are relative to its own folder, so that the folder can be moved. */
+/**
+ * One node's configuration file. Its paths are relative to its own folder, so that the folder can be moved.
+ *
+ * @param tls off unless given, since it needs certificates, and required beyond loopback. It hides tokens and data on
+ *     the network, for about 5% of the nodes' CPU. See journal/tls.md
+ * @param objectLatency {@code s3} makes the bundled store answer as slowly as S3. That only slows a cluster, so it is
+ *     off. Turn it on to see on one machine what a switch would cost against S3, as in journal/lead-in.md
+ * @param timingScale above 1, nodes on a slow network do not take each other for dead; that gain was not measured. It
+ *     is 1 because a write waits that many times as long when a node really fails. Raise it where round trips pass
+ *     10 ms. journal/ownership-follows-progress.md has the timeouts that it multiplies
+ * @param allowFaults lets a test imitate a power loss or hold seals. It is off because whoever has the nodes' secret
+ *     can then stop the node. Turn it on only for test clusters, as in journal/soak.md
+ */
 public record NodeConfig(
         @JsonPropertyDescription("The cluster's id. A node talks only to nodes with the same one.")
         String cluster,
