@@ -1,7 +1,5 @@
 # wrong-6: a swap that deleted the old index reordered or ended a Java producer
 
-**Fixed for swaps and deletions. One related case is open;** see the end.
-
 **Found by** the tester of suspects, a model, and in the project's own records. With one writer paused, calls were logged behind later ones, or the producer failed with `CONFLICT`.
 
 **Cause.** Writes that had not reached the deleted index were sent to the new one. That is another shard, which may already hold the producer's later calls.
@@ -20,6 +18,10 @@ A record with malformed conditions could create its index ahead of its turn, and
 
 **Cost.** Such writes used to reach the new index, and now show as rejections of the old name. Consumers see them after the drop, with conditions. A Java client of 0.3.0 behaves as before.
 
-**Open.** A first write to a free name, still on its way when an alias takes that name, has no old index to stay with. It moves, and may follow later writes to other indexes; if some went to the alias's own, the producer fails.
-Orphaning it would reject a sound write although nothing was deleted. Holding later calls until each name's first write is acknowledged would let one dead shard stop the whole producer. Neither was built.
-`AliasWritesTest.itAlsoKeepsItsPlaceAheadOfLaterWritesToOtherIndexes` shows it.
+**A first write that a new alias overtakes** has no old index to stay with, so it moves. It could then follow later writes to other indexes in its new shard, because only the index was compared.
+Now each lane knows its last logged call, and a call that would land behind that is refused as `INVALID` with nothing logged; the producer goes on. A call that is logged in part still ends its producer, with `CONFLICT`.
+Tests: `AliasWritesTest.norDoesItFollowLaterWritesToOtherIndexes` and `aCallThatIsLoggedInPartEndsItsProducerInstead`. They replace one that wanted both calls acknowledged in order, which cannot be once the later one is in the shard.
+
+**Not chosen.** Orphaning that write would reject a sound one although nothing was deleted. Holding later calls until each name's first write is acknowledged would let one dead shard stop the whole producer.
+
+**Cost of that part.** Such calls used to be logged out of order, and now fail. It takes a producer that writes to several names, and whose first write to one races an alias of that name.

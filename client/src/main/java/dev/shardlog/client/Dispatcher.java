@@ -7,9 +7,12 @@ import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They stay even if that index has been deleted since, because in another shard they could follow later calls. They are then
  * {@linkplain Write#orphaned orphaned}, and go the way of the calls around them. Only writes to a free name that an alias has taken
- * have no old index. They move, unless the producer may have got ahead of itself in the alias's index: then it fails.
+ * have no old index. They move, unless their new shard has later writes of the producer: then their call is refused.
  */
 final class Dispatcher implements Flow.Listener {
     /** @param writes those that are in no lane, by place, each with the index that it was last resolved to */
@@ -34,7 +37,7 @@ final class Dispatcher implements Flow.Listener {
     private final Loop loop;
     private final Router router;
     private final NavigableMap<Long, Held> held = new TreeMap<>();
-    private final Destinations destinations = new Destinations();
+    private final Set<String> names = new HashSet<>();
     private long calls;
     private long lastLoggedCall;
     /** The router's aliases are known to be no older than this call. */
@@ -57,7 +60,7 @@ final class Dispatcher implements Flow.Listener {
             submission.result.completeExceptionally(failure);
         } else if (resolvedBy != null && resolvedBy.version() == flow.aliases.version() && held.isEmpty()) {
             for (int place = 0; place < submission.size(); place++) {
-                destinations.note(submission.nameOf(place), resolvedBy, submission.number);
+                names.add(submission.nameOf(place));
             }
             dispatch(parts);
         } else {
@@ -120,48 +123,48 @@ final class Dispatcher implements Flow.Listener {
             } else if (submission.number > confirmedCall) {
                 confirm();
                 return;
-            } else if (submission.hasAcks()) {
-                flow.fail(Aliases.lostWriteIndex(homeless));
             } else {
                 held.remove(first.getKey());
-                submission.result.completeExceptionally(Aliases.noWriteIndex(homeless));
+                refuse(submission, Aliases.noWriteIndex(homeless), Aliases.lostWriteIndex(homeless));
             }
         }
     }
 
     private void redispatch(Held call, @Nullable Write[] writes) {
         Submission submission = call.submission();
+        held.remove(submission.number);
         for (int place = 0; place < writes.length; place++) {
             Write write = writes[place];
-            if (write != null
-                    && !write.index()
-                            .equals(requireNonNull(call.writes()[place]).index())
-                    && destinations.wroteSince(write.index(), submission.number)) {
-                flow.fail(Failure.conflict("[" + submission.nameOf(place)
-                        + "] has become an alias, and its writes would reach [" + write.index()
-                        + "] out of order, since this producer writes there too"));
+            if (write == null) {
+                continue;
+            }
+            names.add(submission.nameOf(place));
+            if (!write.index().equals(requireNonNull(call.writes()[place]).index())
+                    && flow.hasLoggedSince(write.shard(router.routes().shards()), submission.number)) {
+                String why = "[" + submission.nameOf(place) + "] has become an alias, and its writes would reach ["
+                        + write.index() + "] out of order, behind later ones of this producer";
+                refuse(submission, Failure.invalid(why + "; nothing of this call is logged"), Failure.conflict(why));
                 return;
             }
         }
-        for (int place = 0; place < writes.length; place++) {
-            Write write = writes[place];
-            if (write != null) {
-                destinations.note(submission.nameOf(place), write.index(), submission.number);
-            }
-        }
-        held.remove(submission.number);
         List<Part> parts = submission.split(writes, router.routes().shards());
         try {
             Submission.checkSizes(parts);
         } catch (Failure tooLarge) {
-            Failure cause = submission.hasAcks() ? Submission.restTooLarge(tooLarge) : tooLarge;
-            submission.result.completeExceptionally(cause);
-            if (submission.hasAcks()) {
-                flow.fail(cause);
-            }
+            refuse(submission, tooLarge, Submission.restTooLarge(tooLarge));
             return;
         }
         dispatch(parts);
+    }
+
+    /** A call that is logged in part cannot be refused by itself, so it ends the producer. */
+    private void refuse(Submission submission, Failure ofWholeCall, Failure ofRest) {
+        if (submission.hasAcks()) {
+            submission.result.completeExceptionally(ofRest);
+            flow.fail(ofRest);
+        } else {
+            submission.result.completeExceptionally(ofWholeCall);
+        }
     }
 
     /** Returns false while some lane may still log an entry by the old aliases. */
@@ -169,16 +172,14 @@ final class Dispatcher implements Flow.Listener {
         if (latest.version() == flow.aliases.version()) {
             return true;
         }
-        draining = draining || destinations.differ(flow.aliases, latest);
+        draining = draining || names.stream().anyMatch(name -> !Objects.equals(flow.aliases.byName().get(name), latest.byName().get(name)));
         if (draining) {
             if (!flow.lanes().stream().allMatch(ShardQueue::isDrained)) {
                 return false;
             }
             flow.lanes().forEach(lane -> lane.takeBack(this::hold));
-            destinations.forgetAfter(lastLoggedCall);
             draining = false;
         }
-        destinations.aliasesChanged();
         flow.aliases = latest;
         flow.lanes().forEach(ShardQueue::aliasesChanged);
         return true;

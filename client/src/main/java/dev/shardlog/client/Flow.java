@@ -61,6 +61,12 @@ final class Flow {
         return lane;
     }
 
+    /** Whether a shard has logged writes of this call, or of a later one. */
+    boolean hasLoggedSince(int shard, long call) {
+        ShardQueue lane = lanes.get(shard);
+        return lane != null && lane.lastLoggedCall >= call;
+    }
+
     Collection<ShardQueue> lanes() {
         return lanes.values();
     }

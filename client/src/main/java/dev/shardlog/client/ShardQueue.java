@@ -37,6 +37,9 @@ final class ShardQueue {
     /** Whether the router has this lane in its queue. */
     boolean scheduled;
 
+    /** The number of the last call that it has logged writes of. */
+    long lastLoggedCall;
+
     private final Loop loop;
     private final Router router;
     private final ArrayDeque<PendingEntry> sent = new ArrayDeque<>(2);
@@ -222,6 +225,7 @@ final class ShardQueue {
         } else {
             shipment.acknowledge(position, timestamp);
         }
+        lastLoggedCall = Math.max(lastLoggedCall, shipment.lastCall());
         flow.listener.logged(shipment.lastCall());
     }
 

@@ -20,7 +20,6 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -358,7 +357,7 @@ class AliasWritesTest {
     }
 
     @Test
-    void aProducerFailsRatherThanMoveItBehindItsOwnLaterWriteToThatIndex() {
+    void itIsNotMovedBehindItsProducersLaterWriteToThatIndex() {
         Write first = heldOnlyUnderItsOwnName();
         List<Ack> later = new ArrayList<>();
         CompletableFuture<List<Ack>> acks = overtakenByAlias(scene.producer("java"), first, first.to("new"), later);
@@ -366,19 +365,44 @@ class AliasWritesTest {
         assertThat(indexesOf(List.of(first), later)).containsOnly("new");
     }
 
-    @Test
-    @KnownBug(id = "wrong-6", failsWith = "the earlier call's position")
-    void itAlsoKeepsItsPlaceAheadOfLaterWritesToOtherIndexes() {
-        Write first = heldOnlyUnderItsOwnName();
-        Write order = scene.writes("old", 200).stream()
+    private Write toOldInTheNewShardOf(Write first) {
+        return scene.writes("old", 200).stream()
                 .filter(write -> write.shard(6) == first.to("new").shard(6))
                 .findFirst()
                 .orElseThrow();
-        List<Ack> later = new ArrayList<>();
-        CompletableFuture<List<Ack>> acks = overtakenByAlias(scene.producer("java"), first, order, later);
-        assertThat(scene.world.await(acks).getFirst().position())
-                .as("the earlier call's position")
-                .isLessThan(later.getFirst().position());
+    }
+
+    @Test
+    void norDoesItFollowLaterWritesToOtherIndexes() {
+        Write first = heldOnlyUnderItsOwnName();
+        Producer java = scene.producer("java");
+        CompletableFuture<List<Ack>> acks =
+                overtakenByAlias(java, first, toOldInTheNewShardOf(first), new ArrayList<>());
+
+        assertThatThrownBy(() -> scene.world.await(acks))
+                .hasMessageContaining("out of order")
+                .isInstanceOfSatisfying(
+                        Failure.class, refusal -> assertThat(refusal.kind()).isEqualTo(Failure.Kind.INVALID));
+        assertThat(scene.readLog()).doesNotContainKeys(first.id(), first.id() + AliasScene.ORPHANED);
+        assertThat(indexesOf(List.of(first), scene.world.await(java.append(List.of(first)))))
+                .containsOnly("new");
+    }
+
+    @Test
+    void aCallThatIsLoggedInPartEndsItsProducerInstead() {
+        Write first = heldOnlyUnderItsOwnName();
+        Producer java = scene.producer("java");
+        scene.world.await(java.append(scene.writes("other", 1)));
+        Wires.Rule held = holdAppends("java");
+        CompletableFuture<List<Ack>> acks = java.append(List.of(first, toOldInTheNewShardOf(first)));
+        scene.world.runFor(Duration.ofMillis(100));
+        scene.change(pointing("new"));
+        held.lift();
+
+        assertThatThrownBy(() -> scene.world.await(acks))
+                .isInstanceOfSatisfying(
+                        Failure.class, refusal -> assertThat(refusal.kind()).isEqualTo(Failure.Kind.CONFLICT));
+        assertThat(scene.readLog()).doesNotContainKey(first.id());
     }
 
     @Test
