@@ -1,7 +1,5 @@
 # wrong-21: a declared mapping overtook an acknowledged write
 
-**Open in part;** the end says which.
-
 **Found by** a tester of clients, a model. An `_append` to a new name got 200, `PUT /INDEX` then got 200 too, and its mapping rejected the write: in a fifth of tries, with no fault.
 
 **Cause.** That of [loss-9](loss-9.md). A write makes its index and fields only when it is applied, and a declaration looked only at the metadata.
@@ -16,4 +14,4 @@ At first any write to the index counted, so `load` could add no column while the
 
 **Cost,** not measured. Both requests ask every shard for its tail. They get 503 while a shard has no writer, or while a shard's replicas are all 10 s behind and the log is long or has such writes. `load` of new fields then fails after 60 s.
 
-**Open,** and not tried; `NameChangesTest.aDeclaredLongDoesNotOvertakeAnAcknowledgedFraction` shows it. Declaring a dynamic `long` as `long` does not wait, so an earlier fraction may still widen it. The write is kept.
+**The same mistake elsewhere.** Declaring a dynamic `long` did not wait, although an earlier fraction was about to widen it: `long` got 200, and `double` 400. It now waits too. `NameChangesTest.aDeclaredLongDoesNotOvertakeAnAcknowledgedFraction`.

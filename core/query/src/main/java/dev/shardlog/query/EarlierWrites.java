@@ -44,7 +44,7 @@ final class EarlierWrites {
         return await(index, record -> true);
     }
 
-    /** The same, for the writes that could give an index one of these fields. */
+    /** The same, for the writes that could give an index one of these fields, or widen one. */
     CompletableFuture<Done> awaitFields(Mapping mapping, Set<String> paths) {
         return await(mapping.name(), record -> {
             try {

@@ -221,13 +221,15 @@ public final class IndexClient {
                 });
     }
 
-    /** An acknowledged write may be about to make the index, or one of these fields. */
+    /** An acknowledged write may be about to make the index, or to make or widen one of these fields. */
     private CompletableFuture<Done> awaitFields(ClusterState state, String index, Set<String> paths) {
         Mapping mapping = access.mappings.find(state, Names.presentScope(state, index));
         if (mapping == null) {
             return earlier.await(index);
         }
-        return mapping.fields().keySet().containsAll(paths) ? Done.now() : earlier.awaitFields(mapping, paths);
+        boolean settled = paths.stream()
+                .allMatch(path -> mapping.fields().containsKey(path) && !mapping.isWidenedBy(path, Field.DYNAMIC_DOUBLE));
+        return settled ? Done.now() : earlier.awaitFields(mapping, paths);
     }
 
     /** Throws any other error, to be tried again. An order that is overtaken stays so. */

@@ -14,7 +14,6 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -271,7 +270,6 @@ class NameChangesTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-15", failsWith = "idempotency_conflict_exception")
     void alsoAfterThatAliasHasMoved() {
         Http.Answer first = keyed("POST /blue/_doc", "{}");
         assertThat(keyed("POST /shop/_doc", "{}").status()).isEqualTo(201);
@@ -281,7 +279,6 @@ class NameChangesTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-21", failsWith = "the answer to the declaration")
     void aDeclaredLongDoesNotOvertakeAnAcknowledgedFraction() {
         http.await("PUT /blue/_doc/a", "{\"n\":1}");
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());

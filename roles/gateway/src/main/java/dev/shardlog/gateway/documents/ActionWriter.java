@@ -8,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.gateway.calls.ClusterCalls;
@@ -28,6 +29,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -66,6 +68,7 @@ final class ActionWriter {
     private final DocumentClient documents;
     private final Offload offload;
     private final ProducerPool producers;
+    private final AliasHistory history = new AliasHistory();
 
     ActionWriter(Loop loop, LongSupplier clock, ClusterCalls cluster, DocumentClient documents, Offload offload) {
         this.loop = loop;
@@ -186,12 +189,22 @@ final class ActionWriter {
                 .thenApply(Appended::all);
     }
 
-    /** A key may have been claimed under the indexes that the request's aliases stand for, as release 0.2.0 did with all. */
+    /** Tries the next naming after each conflict. */
+    private CompletableFuture<List<Ack>> claimAgain(
+            Request request, IdempotencyKey key, Throwable error, Iterator<Map<String, String>> namings) {
+        if (Failure.of(error).kind() != Failure.Kind.CONFLICT || !namings.hasNext()) {
+            return failedFuture(error);
+        }
+        Map<String, String> indexes = namings.next();
+        return claim(request, key, name -> indexes.getOrDefault(name, name))
+                .exceptionallyCompose(again -> claimAgain(request, key, again, namings));
+    }
+
+    /** A key may have been claimed under the indexes that the request's aliases stood for, as release 0.2.0 did with all. */
     private CompletableFuture<Boolean> logKeyed(ClusterState state, Request request, IdempotencyKey key) {
         return claim(request, key, name -> name)
-                .exceptionallyCompose(error -> Failure.of(error).kind() == Failure.Kind.CONFLICT
-                        ? claim(request, key, name -> indexOf(state, name))
-                        : failedFuture(error))
+                .exceptionallyCompose(error -> claimAgain(
+                        request, key, error, IdempotencyKey.namings(request.items(), history.of(state)).iterator()))
                 .exceptionally(error -> {
                     Failure failure = Failure.of(error);
                     throw failure.kind() == Failure.Kind.CONFLICT

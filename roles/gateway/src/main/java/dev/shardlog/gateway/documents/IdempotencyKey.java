@@ -2,16 +2,21 @@ package dev.shardlog.gateway.documents;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
 
+import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +27,10 @@ record IdempotencyKey(String sha256) {
     static final String HEADER = "Idempotency-Key";
 
     private static final int MAX_CHARS = 255;
+
+    /** Each costs a conflicting request one round trip, and a hash of its body. */
+    private static final int SWAPS_TRIED = 16;
+
     /** No index has such a name. */
     private static final String INDEX = "_keys";
 
@@ -37,6 +46,27 @@ record IdempotencyKey(String sha256) {
 
     long hash() {
         return HexFormat.fromHexDigitsToLong(sha256, 0, 16);
+    }
+
+    /** The indexes that a request's aliases stand for, and then those that they stood for before each of their last swaps. */
+    static List<Map<String, String>> namings(List<Item> items, Aliases aliases) {
+        List<String> names = items.stream()
+                .map(item -> item.action.name())
+                .distinct()
+                .filter(aliases.byName()::containsKey)
+                .toList();
+        Stream<Long> earlier = names.stream()
+                .flatMap(name -> aliases.formerOf(name).stream())
+                .map(former -> former.until() - 1)
+                .distinct()
+                .sorted(Comparator.reverseOrder())
+                .limit(SWAPS_TRIED);
+        return Stream.concat(Stream.of(aliases.version()), earlier)
+                .map(version -> names.stream()
+                        .collect(toMap(name -> name, name -> requireNonNullElse(aliases.indexAt(name, version), name))))
+                .filter(naming -> names.stream().anyMatch(name -> !name.equals(naming.get(name))))
+                .distinct()
+                .toList();
     }
 
     /** @param naming leaves names as they were given for a new claim, so that a resend after a swap of an alias is the same request */
