@@ -1,7 +1,5 @@
 # wrong-11: `load` misread files with status 0
 
-**The misreadings are fixed. One needless refusal and one missing note are open.**
-
 **Found by** the testers of clients, of public reports and of stress, who were models, and in the project's own records. The last three rows were found by a later tester of clients.
 
 | Input | Cause | Now |
@@ -13,6 +11,8 @@
 | A header with unnamed last columns | They were cut off, or it passed for a title | `column_N`, or refused if it may be a title |
 | Pages of an API as JSON Lines | Only a list with nothing beside it was noticed | Rejected if the other names are those of paging |
 | A row of totals in another language | English words only | Those of some more languages |
+| A TSV cell like `"Nordic" pine shelf`, which refused the file | Any first quote was taken to enclose its cell | Quotes are text, with a note, if no cell of the file may be enclosed. Otherwise refused as before |
+| Ids that repeat over 20,000 rows apart, with no note | Only the latest were kept | All are kept as hashes, up to 12 million; then a note says so |
 | An action of `_bulk` where a document should be | Checked only in plain files | Rejected |
 | A nested repeated key in a dry run | The parser's exception was not caught | Rejected, as in a real run |
 | An object named `id` beside `_id` | Checked although unused | Loaded |
@@ -21,9 +21,8 @@
 
 **What the first fix broke,** by another tester: one stray comma under a header that ends in a delimiter made a column, and a document with a list named `links` passed for a page. Both are mended.
 
-**Tests.** `MisreadingTest`, `FieldTypesTest.aDryRunRejectsWhatAnIndexerWould`.
+**Tests.** `MisreadingTest`, `LoaderTest.alsoFarApart`, `FieldTypesTest.aDryRunRejectsWhatAnIndexerWould`.
 
-**Cost.** More notes. Rows with ragged empty cells at the end, and a row with no id that has only a `total` and a list, are now rejected.
+**Cost.** More notes. Rows with ragged empty cells at the end, and a row with no id that has only a `total` and a list, are now rejected. A file with tabs is read once more, and ids take 21 to 43 bytes each; speed was not measured.
 
-**Open, and not tried.** A TSV cell like `"Nordic" pine shelf` refuses the file, naming `--quotes text`; `MisreadingTest.aCellOfTsvMayStartWithAQuotedWord` shows it. Ids that repeat over 20,000 rows apart get no note.
-Pages and totals are told by lists of words, so other words pass.
+**Left.** Pages and totals are told by lists of words, so other words pass. With commas, a cell that starts with a quoted word is still refused by name, since that format forbids it.

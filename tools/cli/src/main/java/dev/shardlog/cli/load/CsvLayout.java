@@ -34,7 +34,7 @@ record CsvLayout(
 
     static CsvLayout of(String start, ReadOptions options) {
         Quotes quotes = options.quotes();
-        char delimiter = options.delimiter() == null ? likeliestDelimiter(start, quotes) : options.delimiter();
+        char delimiter = delimiterOf(start, options);
         List<Row> rows = sample(start, delimiter, quotes);
         if (options.headerLine() > 0) {
             for (int i = 0; i < rows.size(); i++) {
@@ -70,6 +70,10 @@ record CsvLayout(
                             + " columns unnamed; point to the header with --header-line");
         }
         return below(rows, titleRows, delimiter, quotes, true);
+    }
+
+    static char delimiterOf(String start, ReadOptions options) {
+        return options.delimiter() == null ? likeliestDelimiter(start, options.quotes()) : options.delimiter();
     }
 
     private static CsvLayout below(List<Row> rows, int titleRows, char delimiter, Quotes quotes, boolean guessed) {

@@ -1,5 +1,6 @@
 package dev.shardlog.cli.load;
 
+import dev.shardlog.cli.load.ReadOptions.Quotes;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.runtime.Failure;
@@ -110,7 +111,7 @@ public final class DocumentFile {
                         + start.lines().findFirst().orElseThrow().replaceFirst("(.{20}).+", "$1...")
                         + "', so it is not CSV; load reads CSV, and JSON whose name does not end in .csv");
             }
-            new CsvRows(this, CsvLayout.of(start(), options), documents).read();
+            new CsvRows(this, layout(documents), documents).read();
             return;
         }
         JsonShapes shapes;
@@ -125,6 +126,19 @@ public final class DocumentFile {
             }
             shapes.end();
         }
+    }
+
+    private CsvLayout layout(RowBuilder documents) throws IOException {
+        String start = start();
+        if (options.quotes() == Quotes.CHECKED && CsvLayout.delimiterOf(start, options.with(Quotes.TEXT)) == '\t') {
+            try (Reader text = open()) {
+                if (QuotedWords.areTheOnlyQuotesOf(text)) {
+                    documents.note("quotes are loaded as text, since some cells start with a quoted word and none is enclosed in them");
+                    return CsvLayout.of(start, options.with(Quotes.TEXT));
+                }
+            }
+        }
+        return CsvLayout.of(start, options);
     }
 
     private String start() throws IOException {

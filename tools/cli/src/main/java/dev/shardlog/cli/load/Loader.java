@@ -107,7 +107,7 @@ public final class Loader {
         while (!inFlight.isEmpty()) {
             awaitOldest();
         }
-        ids.note().ifPresent(listener::note);
+        ids.notes().forEach(listener::note);
         if (unchecked > 0) {
             listener.note(unchecked + " documents are durable, but no indexer has said whether they fit the mapping");
         }

@@ -36,4 +36,8 @@ public record ReadOptions(
     }
 
     public static final ReadOptions DEFAULT = new ReadOptions(null, UTF_8, null, 0, Quotes.CHECKED);
+
+    ReadOptions with(Quotes meaning) {
+        return new ReadOptions(idField, encoding, delimiter, headerLine, meaning);
+    }
 }

@@ -1,31 +1,93 @@
 package dev.shardlog.cli.load;
 
-import java.util.LinkedHashMap;
-import java.util.Optional;
-import java.util.SequencedMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Notices rows that replace earlier ones, as when a product's variants share its id. It remembers only the latest rows. */
+import dev.shardlog.runtime.Bytes;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Notices rows that replace earlier ones, as when a product's variants share its id. It keeps 64 bits of each id's hash and its
+ * line, in one array. When that may grow no more, it starts over and says so.
+ */
 final class RepeatedIds {
-    private static final int REMEMBERED = 20_000;
+    private static final int FIRST_SLOTS = 1 << 10;
+    private static final int SLOT_BYTES = 2 * Long.BYTES;
+    private static final long MOST_BYTES = 256 << 20;
 
-    private final SequencedMap<String, Long> lines = new LinkedHashMap<>();
+    private final MessageDigest sha256 = Bytes.newSha256();
+    private final long mostBytes;
+
+    /** A hash and a line for each slot, by open addressing. The line of a free slot is 0. */
+    private long[] table = new long[2 * FIRST_SLOTS];
+
+    private int size;
+    private int forgotAfter;
     private long repeats;
     private String example = "";
 
+    RepeatedIds() {
+        this(Math.min(MOST_BYTES, Runtime.getRuntime().maxMemory() / 8));
+    }
+
+    RepeatedIds(long mostBytes) {
+        this.mostBytes = mostBytes;
+    }
+
+    /** @param line counts from 1 */
     void observe(String id, long line) {
-        Long earlier = lines.putLast(id, line);
-        if (earlier != null && repeats++ == 0) {
+        long earlier = put(Bytes.getLong(sha256.digest(id.getBytes(UTF_8)), 0), line);
+        if (earlier != 0 && repeats++ == 0) {
             example = "line " + line + " has the id of line " + earlier + ", '" + id + "'";
         }
-        if (lines.size() > REMEMBERED) {
-            lines.pollFirstEntry();
+        if (earlier == 0 && ++size > slots() / 4 * 3) {
+            makeRoom();
         }
     }
 
-    Optional<String> note() {
-        return repeats == 0
-                ? Optional.empty()
-                : Optional.of("at least " + repeats + " of the rows replaced an earlier one: " + example
-                        + "; --id-field names another field");
+    private int slots() {
+        return table.length / 2;
+    }
+
+    /** Returns the line that the hash had, or 0. */
+    private long put(long hash, long line) {
+        int slot = Math.floorMod(hash, slots());
+        while (table[2 * slot + 1] != 0 && table[2 * slot] != hash) {
+            slot = (slot + 1) % slots();
+        }
+        long earlier = table[2 * slot + 1];
+        table[2 * slot] = hash;
+        table[2 * slot + 1] = line;
+        return earlier;
+    }
+
+    private void makeRoom() {
+        if (2L * slots() * SLOT_BYTES > mostBytes) {
+            Arrays.fill(table, 0);
+            forgotAfter = size;
+            size = 0;
+            return;
+        }
+        long[] old = table;
+        table = new long[2 * old.length];
+        for (int at = 0; at < old.length; at += 2) {
+            if (old[at + 1] != 0) {
+                put(old[at], old[at + 1]);
+            }
+        }
+    }
+
+    List<String> notes() {
+        List<String> notes = new ArrayList<>();
+        if (repeats > 0) {
+            notes.add("at least " + repeats + " of the rows replaced an earlier one: " + example
+                    + "; --id-field names another field");
+        }
+        if (forgotAfter > 0) {
+            notes.add("ids were compared only within runs of " + forgotAfter + ", so a row may have replaced one far above it");
+        }
+        return notes;
     }
 }

@@ -81,6 +81,22 @@ class LoaderTest {
     }
 
     @Test
+    void alsoFarApart() throws IOException {
+        Stream<String> twice = IntStream.range(0, 2 * ROWS).mapToObj(n -> "{\"id\":" + n % ROWS + "}");
+        loader(twice, writes -> completedFuture(Rejections.NONE)).run();
+
+        assertThat(notes).singleElement().asString().contains("at least 50000 of", "line 50001 has the id of line 1,");
+    }
+
+    @Test
+    void saysWhenItHasNoRoomToCompareAllIds() {
+        RepeatedIds ids = new RepeatedIds(1 << 16);
+        IntStream.rangeClosed(1, 10_000).forEach(line -> ids.observe("id-" + line, line));
+
+        assertThat(ids.notes()).singleElement().asString().contains("only within runs of 3073");
+    }
+
+    @Test
     void keepsTheOrderAndBoundsWhatIsUnacknowledged() throws IOException {
         List<String> ids = new ArrayList<>();
         AtomicLong unacknowledged = new AtomicLong();

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.runtime.Bytes;
-import dev.shardlog.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -195,9 +194,25 @@ class MisreadingTest implements RowSink {
     }
 
     @Test
-    @KnownBug(id = "wrong-11", failsWith = "is malformed CSV")
     void aCellOfTsvMayStartWithAQuotedWord() throws IOException {
         read("f.tsv", "id\ttitle\nA\t'Nordic' pine shelf\nB\tLamp\n");
         assertThat(ids).containsExactly("A", "B");
+        assertThat(rows.getFirst()).contains("\\'Nordic\\' pine shelf");
+        assertThat(notes).singleElement().asString().contains("quotes are loaded as text");
+    }
+
+    @Test
+    void alsoFarDownAndAmongCommas() throws IOException {
+        read("f.txt", "id\ttitle\n" + "A\tLamp, 24' tall\n".repeat(20_000) + "B\t'Nordic', pine");
+        assertThat(ids).hasSize(20_001);
+        assertThat(rows.getLast()).contains("\\'Nordic\\', pine");
+    }
+
+    @Test
+    void butNotBesideACellThatQuotesMayEnclose() {
+        for (String cell : List.of("'Lamp'", "'A ''tall'' lamp' ", "'Two\nlines'", "''")) {
+            assertThatThrownBy(() -> read("f.tsv", "id\ttitle\nA\t'Nordic' pine shelf\nB\t" + cell + "\n"))
+                    .hasMessageContaining("--quotes text");
+        }
     }
 }
