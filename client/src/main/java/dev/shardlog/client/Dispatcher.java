@@ -172,7 +172,10 @@ final class Dispatcher implements Flow.Listener {
         if (latest.version() == flow.aliases.version()) {
             return true;
         }
-        draining = draining || names.stream().anyMatch(name -> !Objects.equals(flow.aliases.byName().get(name), latest.byName().get(name)));
+        draining = draining
+                || names.stream()
+                        .anyMatch(name -> !Objects.equals(
+                                flow.aliases.byName().get(name), latest.byName().get(name)));
         if (draining) {
             if (!flow.lanes().stream().allMatch(ShardQueue::isDrained)) {
                 return false;

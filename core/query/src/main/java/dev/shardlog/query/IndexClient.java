@@ -228,7 +228,8 @@ public final class IndexClient {
             return earlier.await(index);
         }
         boolean settled = paths.stream()
-                .allMatch(path -> mapping.fields().containsKey(path) && !mapping.isWidenedBy(path, Field.DYNAMIC_DOUBLE));
+                .allMatch(
+                        path -> mapping.fields().containsKey(path) && !mapping.isWidenedBy(path, Field.DYNAMIC_DOUBLE));
         return settled ? Done.now() : earlier.awaitFields(mapping, paths);
     }
 

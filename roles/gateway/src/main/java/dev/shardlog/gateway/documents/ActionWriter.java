@@ -204,7 +204,11 @@ final class ActionWriter {
     private CompletableFuture<Boolean> logKeyed(ClusterState state, Request request, IdempotencyKey key) {
         return claim(request, key, name -> name)
                 .exceptionallyCompose(error -> claimAgain(
-                        request, key, error, IdempotencyKey.namings(request.items(), history.of(state)).iterator()))
+                        request,
+                        key,
+                        error,
+                        IdempotencyKey.namings(request.items(), history.of(state))
+                                .iterator()))
                 .exceptionally(error -> {
                     Failure failure = Failure.of(error);
                     throw failure.kind() == Failure.Kind.CONFLICT

@@ -133,7 +133,8 @@ public final class DocumentFile {
         if (options.quotes() == Quotes.CHECKED && CsvLayout.delimiterOf(start, options.with(Quotes.TEXT)) == '\t') {
             try (Reader text = open()) {
                 if (QuotedWords.areTheOnlyQuotesOf(text)) {
-                    documents.note("quotes are loaded as text, since some cells start with a quoted word and none is enclosed in them");
+                    documents.note(
+                            "quotes are loaded as text, since some cells start with a quoted word and none is enclosed in them");
                     return CsvLayout.of(start, options.with(Quotes.TEXT));
                 }
             }

@@ -86,7 +86,8 @@ final class RepeatedIds {
                     + "; --id-field names another field");
         }
         if (forgotAfter > 0) {
-            notes.add("ids were compared only within runs of " + forgotAfter + ", so a row may have replaced one far above it");
+            notes.add("ids were compared only within runs of " + forgotAfter
+                    + ", so a row may have replaced one far above it");
         }
         return notes;
     }
