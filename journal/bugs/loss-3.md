@@ -1,7 +1,5 @@
 # loss-3: cleanup deleted on stale grounds
 
-**Open in part;** the end says which.
-
 **Found by** the stress tester and the tester of suspects (models).
 
 **How it showed.** A coordinator that woke from a pause trimmed by a retention of 20 s, which had since become 7 days. A trim also took the log of
@@ -32,8 +30,22 @@ a partition whose snapshot was known to be damaged, before its indexer had taken
 
 **Cost.** A trim decodes one pointer for each partition; not measured. A replica's move waits while its snapshot is damaged, as the coordinator already meant it to.
 
-**Left.** Damage counts from the commit of its mark. A holder that returns with an empty disk just before a `Relocate` or `Rearrange` commits is not noticed; that is the same as losing
-its disk just after. The random simulator does not change the retention.
+## The emptied indexer
 
-**The case of the damaged snapshot failed once in three runs after the fix:** the log was trimmed, and the partition was lost. It pauses the indexer 20 ms after its warning. Probably the mark had not left the indexer
-by then; that was not traced. An indexer that has no files should hold the log from its head before it downloads. That was not tried; `EmptiedIndexerTest` is expected to fail.
+The case of the damaged snapshot still lost the partition in one run of three. **Traced** on real processes, by pausing the indexer as its warning appears: the metadata's file had no mark,
+and the hold still stood where the run before had left it. The log was unprotected from the loss of the files until the mark, so a trim while the indexer was simply down lost the partition too.
+
+| From | To | What keeps the log now |
+|---|---|---|
+| The last running replica is judged down | One is up | `Trim` skips its shards |
+| A new run joins | Its copy is open | `Join` puts its hold back to the head, in the same commit |
+| A running indexer closes a copy | It is open again | It takes its hold back within a tick, and `Recovery` fetches nothing before that has committed |
+
+A rewind now gives the hold a new generation; a pass that was still on its way could undo it.
+
+**Tests.** `EmptiedIndexerTest`, and three more in `StaleGroundsTest`. `SnapshotsTest` proved that cleanup had run by reading the hold just after a restart; it now reads what its log has dropped.
+
+**Cost,** unmeasured. While a partition has no running replica, or one that is opening, its expired segments stay, and that indexer's `lag` counts from the head.
+
+**Left.** The loss of files counts from when it can be known: the node is judged down within a second, or a running one reads them. A trim within that gap, beside a snapshot that is damaged unnoticed,
+is the same as losing both copies just after it. So is a holder that returns empty just before a `Relocate` or `Rearrange` commits. The random simulator does not change the retention.

@@ -52,7 +52,7 @@ public sealed interface ChainCommand extends Command {
 
     /**
      * Drops the segments before each one listed, as far as every consumer registered by now has passed them. A shard
-     * with a damaged snapshot keeps them all.
+     * with a damaged snapshot, or with no replica that is up, keeps them all.
      *
      * @param retentionMillis the retention by which they have expired
      */

@@ -1,4 +1,5 @@
 package dev.shardlog.cluster;
+import java.util.Collection;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,27 @@ final class CleanupHolds {
         before.keySet().stream().filter(name -> !after.containsKey(name)).forEach(draft.consumers()::remove);
         after.forEach((name, partitions) -> hold(draft, name, before.getOrDefault(name, List.of()), partitions));
         draft.layout = layout;
+    }
+
+    /**
+     * An indexer holds these of its shards from the head again. Its hold gets a new generation, so that no pass which is
+     * still on its way undoes that.
+     */
+    static void rewind(Draft draft, String indexer, Subscription hold, Collection<Integer> shards) {
+        NavigableMap<Integer, Long> needed = new TreeMap<>(hold.positions());
+        shards.forEach(shard -> needed.computeIfPresent(
+                shard,
+                (same, passed) -> Math.min(passed, draft.before.shard(shard).chain().head())));
+        long generation = draft.replaysOldLog() ? hold.generation() : draft.version();
+        draft.consumers().put(indexer, new Subscription(generation, hold.indexer(), needed, hold.owner()));
+    }
+
+    /** A new run may have an old or empty disk, so what earlier runs passed no longer counts. */
+    static void restart(Draft draft, String indexer) {
+        Subscription hold = draft.before.consumers().get(indexer);
+        if (hold != null && hold.indexer() && !draft.replaysOldLog()) {
+            rewind(draft, indexer, hold, hold.positions().keySet());
+        }
     }
 
     private static void hold(Draft draft, String indexer, List<Partition> before, List<Partition> after) {

@@ -228,6 +228,12 @@ public record ClusterState(
         return needed;
     }
 
+    /** Whether a consumer has let go of something that a shard's log still has. */
+    public boolean hasPassedHead(String consumer, int shard) {
+        Subscription hold = consumers.get(consumer);
+        return hold != null && hold.positions().getOrDefault(shard, 0L) > shard(shard).chain().head();
+    }
+
     public Routes routes() {
         List<Member> writers = members(Role.WRITER);
         List<String> names = writers.stream().map(Member::name).toList();

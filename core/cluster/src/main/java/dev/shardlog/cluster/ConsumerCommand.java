@@ -58,13 +58,7 @@ public sealed interface ConsumerCommand extends Command {
         public void applyTo(Draft draft) {
             Subscription known = draft.before.consumers().get(name);
             Subscription indexer = registered(draft, name, known != null && known.indexer() ? known.generation() : 0);
-            NavigableMap<Integer, Long> needed = new TreeMap<>(indexer.positions());
-            shards.forEach(shard -> needed.computeIfPresent(
-                    shard,
-                    (same, passed) ->
-                            Math.min(passed, draft.before.shard(shard).chain().head())));
-            draft.consumers()
-                    .put(name, new Subscription(indexer.generation(), indexer.indexer(), needed, indexer.owner()));
+            CleanupHolds.rewind(draft, name, indexer, shards);
         }
     }
 

@@ -26,6 +26,8 @@ public sealed interface MemberCommand extends Command {
             if (member.role() == Role.WRITER) {
                 Ownership.restart(draft, member.name());
                 Ownership.adoptOrphans(draft);
+            } else if (member.role() == Role.INDEXER) {
+                CleanupHolds.restart(draft, member.name());
             }
         }
     }

@@ -22,11 +22,19 @@ public final class SnapshotPointers {
         return stored != null && Wire.decode(stored.bytes(), Standing.class).damaged();
     }
 
+    /** A replica that is down may have lost its files, and no running one would find damage to the snapshot. */
+    private static boolean isUnattended(ClusterState state, Partition partition) {
+        return !state.layout().isBuilding(partition.id())
+                && partition.replicas().stream()
+                        .map(state.members()::get)
+                        .noneMatch(member -> member != null && member.up());
+    }
+
     /** The shards whose log may be the only sound copy of what indexers have passed. */
     public static Set<Integer> uncovered(ClusterState state) {
         return state.layout()
                 .all()
-                .filter(partition -> isDamaged(state, partition))
+                .filter(partition -> isDamaged(state, partition) || isUnattended(state, partition))
                 .flatMap(partition -> partition.shards().stream())
                 .collect(Collectors.toSet());
     }

@@ -1,4 +1,5 @@
 package dev.shardlog.cluster;
+import static java.util.Objects.requireNonNull;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -40,16 +41,19 @@ final class StaleGroundsTest {
                                 "test", 1, 2, RETENTION, new TreeMap<>(Map.of("i1", Role.INDEXER, "i2", Role.INDEXER))),
                         List.of(new BackendSpec("brokers", Role.BROKER)),
                         "brokers"),
-                join("w1", Role.WRITER, ""),
+                join("w1", Role.WRITER, ""), join("i1", Role.INDEXER, ""), join("i2", Role.INDEXER, ""),
                 join("s1", Role.OBJECT_LOG, "objects"),
                 join("a1", Role.OBJECT_LOG, "archive"),
                 extend(new Link(null, new Segment.End(0, 0, 0), Segment.open(ENDED, "brokers", on("b1", "b2"), 0))),
                 new OrderCommand.Switch(0, "objects", List.of(0)),
                 new OrderCommand.Clear(1, List.of(0)));
         apply(
-                linkAfter(ENDED, Segment.open(OPEN, "objects", on("s1"), 10)),
-                new ConsumerCommand.Pass("i1", 0, Map.of(0, 10L)),
-                new ConsumerCommand.Pass("i2", 0, Map.of(0, 10L)));
+                linkAfter(ENDED, Segment.open(OPEN, "objects", on("s1"), 10)), pass("i1"), pass("i2"));
+    }
+
+    private Command pass(String indexer) {
+        return new ConsumerCommand.Pass(
+                indexer, requireNonNull(state.consumers().get(indexer)).generation(), Map.of(0, 10L));
     }
 
     private void apply(Command... commands) {
@@ -114,6 +118,33 @@ final class StaleGroundsTest {
 
         apply(snapshot(partition(), false), TRIM);
         assertThat(chain().head()).isEqualTo(10);
+    }
+
+    @Test
+    void theLogStaysWhileEveryReplicaIsDown() {
+        apply(new MemberCommand.Judge("i1", 1, Liveness.DOWN), new MemberCommand.Judge("i2", 1, Liveness.DOWN), TRIM);
+        assertThat(chain().head()).isZero();
+
+        apply(new MemberCommand.Judge("i2", 1, Liveness.UP), TRIM);
+        assertThat(chain().head()).isEqualTo(10);
+    }
+
+    @Test
+    void whatAnIndexerPassedCountsNoMoreOnceItHasRestarted() {
+        Command late = pass("i1");
+        apply(new MemberCommand.Join(requireNonNull(state.members().get("i1")).with(2, Liveness.UP), 1), TRIM);
+        assertThat(chain().head()).isZero();
+        assertRefused(late, "no consumer");
+
+        apply(pass("i1"), TRIM);
+        assertThat(chain().head()).isEqualTo(10);
+    }
+
+    @Test
+    void aLatePassDoesNotUndoARewind() {
+        Command late = pass("i1");
+        apply(new ConsumerCommand.Rewind("i1", List.of(0)));
+        assertRefused(late, "no consumer");
     }
 
     @Test

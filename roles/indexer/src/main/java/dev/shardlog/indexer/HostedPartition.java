@@ -284,7 +284,7 @@ final class HostedPartition {
 
     /**
      * The shards whose log this node has let go of, and needs again or soon may: the snapshot is damaged, or the replica
-     * has started over from further back.
+     * is not open, or has started over from further back.
      */
     List<Integer> neededAgain(ClusterState state, Subscription passed) {
         Snapshot snapshot = Snapshot.of(state, partition);
@@ -293,8 +293,8 @@ final class HostedPartition {
         for (int slot = 0; slot < partition.shards().size(); slot++) {
             int shard = partition.shards().get(slot);
             long position = passed.positions().getOrDefault(shard, 0L);
-            if (position > state.shard(shard).chain().head()
-                    && (damaged || (replica != null && replica.committed()[slot] < position))) {
+            if (state.hasPassedHead(around.name(), shard)
+                    && (damaged || replica == null || replica.committed()[slot] < position)) {
                 needed.add(shard);
             }
         }

@@ -83,7 +83,8 @@ final class HostedPartitions {
                 listedAtNs.remove(id);
                 delete(id);
             }
-        }
+                }
+        holdAgain(state);
         return listed;
     }
 
@@ -141,6 +142,20 @@ final class HostedPartitions {
                 .orElse(0);
     }
 
+    /** Takes back what it has passed and may need after all. */
+    private void holdAgain(ClusterState state) {
+        Subscription known = state.consumers().get(around.name());
+        if (passing || known == null) {
+            return;
+        }
+        List<Integer> needed = listed.stream()
+                .flatMap(copy -> copy.neededAgain(state, known).stream())
+                .toList();
+        if (!needed.isEmpty()) {
+            tellCleanup(new ConsumerCommand.Rewind(around.name(), needed));
+        }
+    }
+
     /** Tells cleanup what no partition here needs, even if this node loses its disk. */
     private void pass() {
         ClusterState state = around.metadata().state();
@@ -150,13 +165,6 @@ final class HostedPartitions {
         }
         // The hold's generation vouches that every partition which this state lists has had its say.
         follow(state);
-        List<Integer> needed = listed.stream()
-                .flatMap(copy -> copy.neededAgain(state, known).stream())
-                .toList();
-        if (!needed.isEmpty()) {
-            tellCleanup(new ConsumerCommand.Rewind(around.name(), needed));
-            return;
-        }
         Map<Integer, Long> covered = new TreeMap<>();
         for (HostedPartition copy : listed) {
             Map<Integer, Long> own = copy.covered(state);

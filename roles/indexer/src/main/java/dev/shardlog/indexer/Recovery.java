@@ -196,6 +196,10 @@ final class Recovery {
     }
 
     private CompletableFuture<Opened> rebuild(ClusterState state) {
+        if (partition.shards().stream().anyMatch(shard -> state.hasPassedHead(around.name(), shard))) {
+            // If the snapshot turns out damaged, the log is the last copy.
+            throw Failure.retryable("it has yet to take back its hold on the log" + localTrouble);
+        }
         return peers.replace(state)
                 .thenCompose(this::openBorrowed)
                 .thenCompose(borrowed -> {

@@ -61,7 +61,7 @@ final class Rig {
     final Map<String, SimNode> nodes = new TreeMap<>();
     final Map<String, MemoryFolders> disks = new TreeMap<>();
     final Map<String, Indexer> indexers = new TreeMap<>();
-    private final Map<Integer, Long> cleanedUp = new TreeMap<>();
+    final Map<Integer, Long> cleanedUp = new TreeMap<>();
     final Model model = new Model();
     final SearchClient client;
     final IndexClient indexes;

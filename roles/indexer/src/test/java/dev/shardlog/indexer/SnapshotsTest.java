@@ -257,7 +257,7 @@ class SnapshotsTest {
                 default -> old = disk.copy(random, 0);
             }
         }
-        assertThat(rig.state.needed(0)).isPositive();
+        assertThat(rig.cleanedUp.get(0)).isPositive();
         rig.bucket.setErrors(0);
         rig.bucket.setChaos(0);
         rig.world.runFor(Duration.ofSeconds(30));
