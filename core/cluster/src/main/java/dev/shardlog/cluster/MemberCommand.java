@@ -26,7 +26,7 @@ public sealed interface MemberCommand extends Command {
             if (member.role() == Role.WRITER) {
                 Ownership.restart(draft, member.name());
                 Ownership.adoptOrphans(draft);
-            } else if (member.role() == Role.INDEXER) {
+            } else if (member.role() == Role.INDEXER && known != null) {
                 CleanupHolds.restart(draft, member.name());
             }
         }
