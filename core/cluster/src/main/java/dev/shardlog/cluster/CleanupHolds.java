@@ -1,7 +1,7 @@
 package dev.shardlog.cluster;
-import java.util.Collection;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,7 +31,8 @@ final class CleanupHolds {
         NavigableMap<Integer, Long> needed = new TreeMap<>(hold.positions());
         shards.forEach(shard -> needed.computeIfPresent(
                 shard,
-                (same, passed) -> Math.min(passed, draft.before.shard(shard).chain().head())));
+                (same, passed) ->
+                        Math.min(passed, draft.before.shard(shard).chain().head())));
         long generation = draft.replaysOldLog() ? hold.generation() : draft.version();
         draft.consumers().put(indexer, new Subscription(generation, hold.indexer(), needed, hold.owner()));
     }

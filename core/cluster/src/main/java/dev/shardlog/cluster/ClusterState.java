@@ -231,7 +231,9 @@ public record ClusterState(
     /** Whether a consumer has let go of something that a shard's log still has. */
     public boolean hasPassedHead(String consumer, int shard) {
         Subscription hold = consumers.get(consumer);
-        return hold != null && hold.positions().getOrDefault(shard, 0L) > shard(shard).chain().head();
+        return hold != null
+                && hold.positions().getOrDefault(shard, 0L)
+                        > shard(shard).chain().head();
     }
 
     public Routes routes() {

@@ -1,6 +1,6 @@
 package dev.shardlog.cluster;
-import static java.util.Objects.requireNonNull;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,14 +41,15 @@ final class StaleGroundsTest {
                                 "test", 1, 2, RETENTION, new TreeMap<>(Map.of("i1", Role.INDEXER, "i2", Role.INDEXER))),
                         List.of(new BackendSpec("brokers", Role.BROKER)),
                         "brokers"),
-                join("w1", Role.WRITER, ""), join("i1", Role.INDEXER, ""), join("i2", Role.INDEXER, ""),
+                join("w1", Role.WRITER, ""),
+                join("i1", Role.INDEXER, ""),
+                join("i2", Role.INDEXER, ""),
                 join("s1", Role.OBJECT_LOG, "objects"),
                 join("a1", Role.OBJECT_LOG, "archive"),
                 extend(new Link(null, new Segment.End(0, 0, 0), Segment.open(ENDED, "brokers", on("b1", "b2"), 0))),
                 new OrderCommand.Switch(0, "objects", List.of(0)),
                 new OrderCommand.Clear(1, List.of(0)));
-        apply(
-                linkAfter(ENDED, Segment.open(OPEN, "objects", on("s1"), 10)), pass("i1"), pass("i2"));
+        apply(linkAfter(ENDED, Segment.open(OPEN, "objects", on("s1"), 10)), pass("i1"), pass("i2"));
     }
 
     private Command pass(String indexer) {

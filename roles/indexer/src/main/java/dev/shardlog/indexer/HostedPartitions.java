@@ -83,7 +83,7 @@ final class HostedPartitions {
                 listedAtNs.remove(id);
                 delete(id);
             }
-                }
+        }
         holdAgain(state);
         return listed;
     }

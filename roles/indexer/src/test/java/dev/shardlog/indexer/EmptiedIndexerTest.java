@@ -1,14 +1,14 @@
 package dev.shardlog.indexer;
-import dev.shardlog.index.store.IndexFiles;
-import java.util.Set;
-import java.io.IOException;
-import org.junit.jupiter.api.BeforeEach;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.SimBucket;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** If the snapshot turns out damaged, the log is the last copy, and the indexer may pause before it can say so. */
