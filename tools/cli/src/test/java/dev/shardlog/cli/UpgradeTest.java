@@ -27,7 +27,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -43,8 +43,8 @@ class UpgradeTest {
     private final HttpClient http = HttpClient.newHttpClient();
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
-    void everythingThatAReleaseStoredOpensWhole(String release) throws Exception {
+    @CsvSource({"0.1.0, false", "0.2.0, false", "0.3.0, true"})
+    void everythingThatAReleaseStoredOpensWhole(String release, boolean recordsOwners) throws Exception {
         unpack(release);
         JsonNode expected = ApiJson.MAPPER.readTree(dir.resolve("expected.json"));
         LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS);
@@ -59,7 +59,14 @@ class UpgradeTest {
                     assertSameAnswer(nodes, exchange);
                 }
                 String reader = expected.get("reader").asString();
-                send(nodes, reader, "POST", "/_log/consumers/warehouse/_commit", "{\"positions\": {\"1\": 1}}");
+                String commit = "/_log/consumers/warehouse/_commit";
+                String positions = "{\"positions\": {\"1\": 1}}";
+                if (recordsOwners) {
+                    assertThat(exchange(nodes, reader, "POST", commit, positions)
+                                    .statusCode())
+                            .isEqualTo(403);
+                }
+                send(nodes, recordsOwners ? nodes.token() : reader, "POST", commit, positions);
                 for (ClusterFile.Entry node : nodes.nodes()) {
                     cluster.kill(node.name());
                 }
