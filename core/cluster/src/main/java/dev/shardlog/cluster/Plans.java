@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
@@ -21,11 +22,19 @@ final class Plans {
     static void begin(Draft draft, String to, List<Integer> numbers, Pacing pacing) {
         ClusterState before = draft.before;
         long order = draft.order.version();
+        List<List<Integer>> waves = pacing.waves(new TreeSet<>(numbers).stream()
+                .map(before::shard)
+                .filter(shard -> !shard.target().equals(to))
+                .toList());
+        // The guard of such a repeat could only undo what has finished. With shards left to move, it is a new order.
+        boolean repeatsFinished = !draft.replaysOldLog()
+                && waves.isEmpty()
+                && keeping(before, to, numbers).anyMatch(plan -> plan.phase() == Plan.Phase.DONE);
         NavigableMap<Integer, String> origins = new TreeMap<>();
         // Only a repeat, which must not make a rollback forget where its shards came from, looks back past an earlier
         // order.
         Map<Long, Plan> repeated = before.plans().stream()
-                .filter(plan -> draft.replaysOldLog() ? plan.to().equals(to) : plan.moves(numbers, to))
+                .filter(plan -> draft.replaysOldLog() ? plan.to().equals(to) : plan.moves(numbers, to) && (plan.isActive() || repeatsFinished))
                 .collect(toMap(Plan::order, plan -> plan));
         numbers.forEach(number -> origins.put(number, originOf(before.shard(number), repeated)));
         List<Plan> plans = new ArrayList<>();
@@ -39,13 +48,6 @@ final class Plans {
         if (plans.size() >= MAX_UNFINISHED && !pacing.equals(Pacing.AT_ONCE)) {
             throw Failure.conflict(plans.size() + " switches are unfinished, which is the limit");
         }
-        List<List<Integer>> waves = pacing.waves(origins.keySet().stream()
-                .map(before::shard)
-                .filter(shard -> !shard.target().equals(to))
-                .toList());
-        // The guard of a repeat could only undo what has finished.
-        boolean repeatsFinished = !draft.replaysOldLog()
-                && keeping(before, to, numbers).anyMatch(plan -> plan.phase() == Plan.Phase.DONE);
         Plan.Phase phase = repeatsFinished ? Plan.Phase.DONE : Plan.Phase.RUNNING;
         plans.add(new Plan(order, to, pacing, origins, waves, Math.min(1, waves.size()), phase, 0, 0, "", false));
         draft.plans = List.copyOf(plans);

@@ -118,6 +118,21 @@ class PlansTest {
     }
 
     @Test
+    void aFinishedOrderThatIsGivenAgainWithShardsLeftToMoveIsANewOne() {
+        order("b", ONE_BY_ONE, 0, 1, 2, 3);
+        order("b", ONE_BY_ONE, 1, 2, 3);
+        IntStream.range(0, 4).forEach(wave -> steer(1, Turn.ADVANCE));
+        assertThat(state.plan(1).orElseThrow().phase()).isEqualTo(Plan.Phase.DONE);
+        assertThat(targets()).isEqualTo("bbaa");
+
+        order("b", ONE_BY_ONE, 0, 1, 2, 3);
+        steer(3, Turn.ADVANCE);
+        assertThat(targets()).isEqualTo("bbbb");
+        steer(3, Turn.ROLL_BACK);
+        assertThat(targets()).isEqualTo("bbaa");
+    }
+
+    @Test
     void anOrderIsStillUnderWayAfterAnotherHasHurriedOneOfItsShards() {
         order("b", ONE_BY_ONE, 0, 1, 2, 3);
         order("b", Pacing.AT_ONCE, 3);
