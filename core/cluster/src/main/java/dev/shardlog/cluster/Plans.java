@@ -1,6 +1,5 @@
 package dev.shardlog.cluster;
 
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The state machine's rules for orders and their plans. */
@@ -22,10 +22,11 @@ final class Plans {
     static void begin(Draft draft, String to, List<Integer> numbers, Pacing pacing) {
         ClusterState before = draft.before;
         long order = draft.order.version();
-        List<List<Integer>> waves = pacing.waves(new TreeSet<>(numbers).stream()
-                .map(before::shard)
-                .filter(shard -> !shard.target().equals(to))
-                .toList());
+        List<List<Integer>> waves = pacing.waves(new TreeSet<>(numbers)
+                .stream()
+                        .map(before::shard)
+                        .filter(shard -> !shard.target().equals(to))
+                        .toList());
         // The guard of such a repeat could only undo what has finished. With shards left to move, it is a new order.
         boolean repeatsFinished = !draft.replaysOldLog()
                 && waves.isEmpty()
@@ -34,7 +35,9 @@ final class Plans {
         // Only a repeat, which must not make a rollback forget where its shards came from, looks back past an earlier
         // order.
         Map<Long, Plan> repeated = before.plans().stream()
-                .filter(plan -> draft.replaysOldLog() ? plan.to().equals(to) : plan.moves(numbers, to) && (plan.isActive() || repeatsFinished))
+                .filter(plan -> draft.replaysOldLog()
+                        ? plan.to().equals(to)
+                        : plan.moves(numbers, to) && (plan.isActive() || repeatsFinished))
                 .collect(toMap(Plan::order, plan -> plan));
         numbers.forEach(number -> origins.put(number, originOf(before.shard(number), repeated)));
         List<Plan> plans = new ArrayList<>();
