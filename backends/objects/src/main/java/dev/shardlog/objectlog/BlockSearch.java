@@ -1,5 +1,9 @@
 package dev.shardlog.objectlog;
 
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Set;
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Block;
@@ -32,6 +36,11 @@ final class BlockSearch {
     private final MemoryQueue oversized;
     private final ReadUploads read;
     private final long startNs;
+
+    /** The steps of earlier blocks that were found sound, and the offsets of those that were sought, to get past damage. */
+    private final Map<Long, RunSalvage.Step> known;
+
+    private final Set<Long> sought;
     private @Nullable Failure firstFailure;
     private MemoryQueue.@Nullable Grant room;
 
@@ -49,6 +58,21 @@ final class BlockSearch {
         this.oversized = oversized;
         this.read = read;
         this.startNs = context.loop().nowNs();
+        this.known = new HashMap<>();
+        this.sought = new HashSet<>();
+    }
+
+    /** A search for an earlier block, on behalf of another. */
+    private BlockSearch(BlockSearch outer, long offset) {
+        this.context = outer.context;
+        this.survey = outer.survey;
+        this.fetcher = outer.fetcher;
+        this.packs = outer.packs;
+        this.oversized = outer.oversized;
+        this.read = outer.read.at(offset);
+        this.startNs = outer.startNs;
+        this.known = outer.known;
+        this.sought = outer.sought;
     }
 
     /** Gives at least one block, or fails. Call {@link #release} afterwards. */
@@ -186,9 +210,24 @@ final class BlockSearch {
     }
 
     private CompletableFuture<List<Block>> fromAnyOf(List<Extent> copies) {
-        return firstOf(copies.stream()
-                .<Step>map(copy ->
-                        () -> withRoomFor(List.of(copy), () -> fetcher.fetchSound(read.segment(), copy, read.offset())))
-                .toList());
+        return firstOf(copies.stream().<Step>map(copy -> () -> salvage(copy)).toList());
+    }
+
+    /** If damage hides where the wanted block starts, a sound copy of the damaged block shows it. */
+    private CompletableFuture<List<Block>> salvage(Extent copy) {
+        return withRoomFor(List.of(copy), () -> fetcher.salvage(read.segment(), copy, known))
+                .thenCompose(found -> {
+                    if (found.end() >= read.offset() || !sought.add(found.end())) {
+                        return completedFuture(found.from(read.offset()));
+                    }
+                    release();
+                    BlockSearch earlier = new BlockSearch(this, found.end());
+                    return earlier.run()
+                            .whenComplete((blocks, error) -> earlier.release())
+                            .thenCompose(blocks -> {
+                                blocks.forEach(block -> known.put(block.offset(), new RunSalvage.Step(block)));
+                                return salvage(copy);
+                            });
+                });
     }
 }

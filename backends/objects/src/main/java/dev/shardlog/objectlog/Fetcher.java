@@ -144,24 +144,11 @@ final class Fetcher {
         return isUrgent ? urgent : store;
     }
 
-    /** The sound blocks of one copy of a run, from the one that covers an offset. There are none if that one is not. */
-    CompletableFuture<List<Block>> fetchSound(SegmentId segment, Extent copy, long offset) {
+    /** What is sound in one copy of a run. A copy that is gone has nothing. */
+    CompletableFuture<RunSalvage> salvage(SegmentId segment, Extent copy, Map<Long, RunSalvage.Step> known) {
         return store.get(copy.object().key, copy.at(), copy.bytes())
-                .thenApply(range -> range.map(bytes -> startingAt(offset, RunSalvage.soundBlocks(segment, copy, bytes)))
-                        .orElse(List.of()));
-    }
-
-    /** The consecutive blocks from the one that covers an offset. */
-    private static List<Block> startingAt(long offset, List<Block> sound) {
-        List<Block> blocks = new ArrayList<>();
-        long wanted = offset;
-        for (Block block : sound) {
-            if (block.offset() <= wanted && wanted < block.nextOffset()) {
-                blocks.add(block);
-                wanted = block.nextOffset();
-            }
-        }
-        return blocks;
+                .thenApply(range -> range.map(bytes -> RunSalvage.of(segment, copy, bytes, known))
+                        .orElseGet(() -> new RunSalvage(List.of(), copy.next())));
     }
 
     private static byte[] slice(byte[] object, Extent extent) {

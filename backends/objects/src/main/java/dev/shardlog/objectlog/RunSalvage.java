@@ -1,53 +1,72 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.loglet.Block;
-import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.Extents.Extent;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.DamagedBlock;
+import dev.shardlog.loglet.SegmentId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the sound blocks of a damaged run. A record can hold any bytes, so a step that ends inside a damaged block may
- * meet one that poses as a block. A step therefore needs two things that agree: the checksum and a header that is mended
- * in its size and span, or else that size and that span. What follows damage counts only if it fits the rest of the run.
+ * The sound blocks of a damaged run. A record can pose as a block, so a damaged one is stepped over only by a size that
+ * its {@linkplain DamagedBlock checksum proves}, or that a sound copy of it has.
+ *
+ * @param end the offset at which the search ended: the run's end, or that of a block whose size is unknown
  */
-final class RunSalvage {
+record RunSalvage(List<Block> sound, long end) {
     /** How far a block reaches, in bytes and in offsets. */
-    private record Step(int size, long span) {}
+    record Step(int size, long span) {
+        Step(Block block) {
+            this(block.size(), block.span());
+        }
+    }
 
-    private RunSalvage() {}
-
-    static List<Block> soundBlocks(SegmentId segment, Extent copy, byte[] run) {
+    /** {@code known} has the steps of blocks that are sound elsewhere, by offset. */
+    static RunSalvage of(SegmentId segment, Extent copy, byte[] run, Map<Long, Step> known) {
         List<Block> blocks = new ArrayList<>();
-        int beforeDamage = 0;
-        boolean damaged = false;
         long next = copy.offset();
         int at = 0;
-        while (run.length - at >= Block.HEADER_BYTES) {
+        while (run.length - at >= Block.HEADER_BYTES && next < copy.next()) {
             Block block = Block.parse(run, at, run.length);
-            Step step = block == null ? stepOver(copy, run, at, next) : new Step(block.size(), block.span());
-            if (step.size() == 0 || (block != null && (!block.segment().equals(segment) || block.offset() != next))) {
-                break;
-            }
-            damaged |= block == null;
-            if (block != null) {
+            Step step = known.get(next);
+            if (block != null && block.segment().equals(segment) && block.offset() == next) {
                 blocks.add(block);
-                beforeDamage += damaged ? 0 : 1;
+                step = new Step(block);
+            } else if (step == null && block == null) {
+                step = stepOver(copy, run, at, next);
+            }
+            if (step == null) {
+                break;
             }
             at += step.size();
             next += step.span();
         }
-        return at == copy.bytes() && next == copy.next() ? blocks : blocks.subList(0, beforeDamage);
+        return new RunSalvage(blocks, next);
     }
 
-    private static Step stepOver(Extent copy, byte[] run, int at, long offset) {
-        return Block.possibleSizes(run, at)
+    /** The consecutive blocks from the one that covers an offset. There are none if that one is not sound. */
+    List<Block> from(long offset) {
+        List<Block> blocks = new ArrayList<>();
+        long wanted = offset;
+        for (Block block : sound) {
+            if (block.offset() <= wanted && wanted < block.nextOffset()) {
+                blocks.add(block);
+                wanted = block.nextOffset();
+            }
+        }
+        return blocks;
+    }
+
+    private static @Nullable Step stepOver(Extent copy, byte[] run, int at, long offset) {
+        return DamagedBlock.possibleSizes(run, at, run.length - at)
                 .boxed()
                 .flatMap(size -> offsetAt(copy, run, at + size).map(next -> new Step(size, next - offset)).stream())
-                .filter(step -> Block.isSoundWith(run, at, step.size(), (int) step.span()))
+                .filter(step -> step.span() > 0 && DamagedBlock.has(run, at, step.size(), (int) step.span()))
                 .findFirst()
-                .orElseGet(() -> new Step(Block.claimedSize(run, at, run.length - at), Block.claimedSpan(run, at)));
+                .orElse(null);
     }
 
     /** That of the sound block which starts there, or of the run's end. */

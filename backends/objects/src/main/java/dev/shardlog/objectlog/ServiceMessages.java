@@ -44,6 +44,10 @@ final class ServiceMessages {
     @WireName("objects.read-uploads")
     record ReadUploads(long incarnation, SegmentId segment, long offset, long limit, int maxBytes, boolean urgent)
             implements Request<Blocks> {
+        ReadUploads at(long earlier) {
+            return new ReadUploads(incarnation, segment, earlier, limit, maxBytes, urgent);
+        }
+
         ReadUploads withMaxBytes(int bytes) {
             return new ReadUploads(incarnation, segment, offset, limit, bytes, urgent);
         }

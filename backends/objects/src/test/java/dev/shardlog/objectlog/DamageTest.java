@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Bytes;
-import dev.shardlog.testkit.KnownBug;
+
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;
@@ -139,7 +140,6 @@ class DamageTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-14", failsWith = "a block that nobody sent")
     void norIsItAfterThreeFlipsThatAgree() {
         assertNoPosingAfterDamageTo(SIZE_BYTE, SPAN_BYTE, PAYLOAD_BYTE);
     }
@@ -237,6 +237,27 @@ class DamageTest {
         damageBlock(scene.shared().get(1 - first), 1);
         damageBlock(scene.shared().get(first), 2);
         scene.assertHolds(appender, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aBlockThatIsWhollyLostInOneCopyIsSteppedOverByItsSizeInAnother(int first) {
+        writeTwoCopies();
+        String key = scene.shared().get(first);
+        byte[] zeroed = bytesOf(key).clone();
+        int at = Table.parse(zeroed, 0).bytes();
+        Arrays.fill(zeroed, at, at + Block.HEADER_BYTES + 100, (byte) 0);
+        bucket.replace(key, zeroed);
+        damageBlock(scene.shared().get(1 - first), 1);
+        scene.assertHolds(appender, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, SIZE_BYTE, SPAN_BYTE, PAYLOAD_BYTE})
+    void oneFlipInEveryCopyOfABlockDoesNotCostTheBlocksAfterIt(int at) {
+        writeTwoCopies();
+        scene.shared().forEach(key -> bucket.damage(key, Table.parse(bytesOf(key), 0).bytes() + at));
+        scene.world.await(scene.verify(appender, 1, 3, 1000));
     }
 
     @ParameterizedTest

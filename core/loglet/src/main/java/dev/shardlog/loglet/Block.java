@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +27,13 @@ public final class Block {
     public static final int MAX_BYTES = 32 << 20;
 
     private static final byte VERSION = 1;
-    private static final int SIZE_AT = 4;
+    static final int SIZE_AT = 4;
     private static final int VERSION_AT = 8;
     private static final int SHARD_AT = 9;
     private static final int EPOCH_AT = 13;
     private static final int NUMBER_AT = 17;
     private static final int OFFSET_AT = 21;
-    private static final int SPAN_AT = 29;
+    static final int SPAN_AT = 29;
 
     private final byte[] array;
     private final int at;
@@ -96,28 +95,6 @@ public final class Block {
                         && Bytes.getInt(array, at + SPAN_AT) > 0
                 ? size
                 : 0;
-    }
-
-    /** The span that the header at {@code at} claims, whatever its checksum says. */
-    public static int claimedSpan(byte[] array, int at) {
-        return Bytes.getInt(array, at + SPAN_AT);
-    }
-
-    /** The size that the header at {@code at} claims, and each that one damaged byte could have turned into it. */
-    public static IntStream possibleSizes(byte[] array, int at) {
-        int claimed = Bytes.getInt(array, at + SIZE_AT);
-        return IntStream.range(0, Integer.BYTES << Byte.SIZE)
-                .map(change -> claimed ^ ((change & 0xff) << (Byte.SIZE * (change >> Byte.SIZE))))
-                .distinct()
-                .filter(size -> size >= HEADER_BYTES && size <= array.length - at);
-    }
-
-    /** Whether the bytes at {@code at} would be a sound block, if their header had this size and this span. */
-    public static boolean isSoundWith(byte[] array, int at, int size, int span) {
-        byte[] mended = Arrays.copyOfRange(array, at, at + size);
-        Bytes.putInt(mended, SIZE_AT, size);
-        Bytes.putInt(mended, SPAN_AT, span);
-        return parse(mended, 0, size) != null;
     }
 
     /** Views the blocks that {@link #join} made. Damage is a {@link Failure} of kind {@code UNKNOWN}. */

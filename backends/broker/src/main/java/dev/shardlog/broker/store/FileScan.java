@@ -1,5 +1,6 @@
 package dev.shardlog.broker.store;
 
+import dev.shardlog.loglet.DamagedBlock;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.runtime.Disk;
 import java.io.IOException;
@@ -10,7 +11,8 @@ import java.util.stream.LongStream;
 /**
  * Finds every sound block in a file, without its index and whatever has happened to the bytes around. A block says what
  * it is and all its copies are equal, so one counts wherever it lies: behind a bad frame header, or in a file that has
- * another's name. Its {@link BlockMask} tells it from a payload. It belongs to one worker.
+ * another's name. Its {@link BlockMask} tells it from a payload. One without a mask counts only where a block is known to
+ * start: first in a frame, or after a block whose size is proved. It belongs to one worker.
  */
 final class FileScan {
     /** What the frames show, from best to worst. */
@@ -31,15 +33,18 @@ final class FileScan {
     private final ExtentBuilder builder;
     private long[] masks;
 
-    /** Whether the file may be another than its name says, and no frame has said which yet. */
+    /** Whether the file may be another than its name says. */
     private boolean isUnidentified;
 
-    private Verdict verdict = Verdict.SOUND;
+    private boolean mayBeUnmasked;
+ private Verdict verdict = Verdict.SOUND;
     private boolean metUnreadable;
     private long idInHeader;
     private int limit;
     private int page;
     private int searchedTo;
+    private int provedStart = FileFrames.FIRST_AT + FileFrames.HEADER_BYTES;
+    private long idInFrames;
     private int framesEnd = FileFrames.FIRST_AT;
     private int blocksEnd = FileFrames.FIRST_AT;
     private boolean lastFrameIsWhole = true;
@@ -47,7 +52,7 @@ final class FileScan {
     FileScan(PageReader in, long id) {
         this.in = in;
         this.id = id;
-        this.idInHeader = id;
+        this.idInHeader = id; this.idInFrames = id;
         this.masks = new long[] {id};
         this.builder = new ExtentBuilder(id, extents::add);
     }
@@ -60,9 +65,13 @@ final class FileScan {
         }
         for (long until = Math.min(limit, (long) page + bytes); page < until; ) {
             FileFrames.Header frame = FileFrames.headerAt(in, file, page, limit);
-            if (frame != null && isUnidentified) {
-                isUnidentified = false;
-                accept(frame.fileId());
+            // Only the first frame lies where no payload can.
+            if (frame != null && isUnidentified && page == FileFrames.FIRST_AT) {
+                idInFrames = frame.fileId();
+                accept(idInFrames);
+            }
+            if (frame != null && LongStream.of(id, idInHeader, idInFrames).anyMatch(own -> own == frame.fileId())) {
+                provedStart = page + FileFrames.HEADER_BYTES;
             }
             if (frame != null && frame.fileId() == id) {
                 scanFrame(file, frame.length());
@@ -102,8 +111,9 @@ final class FileScan {
         limit = (int) Math.min(file.size(), FileIndex.MAX_FILE_BYTES);
         FileIndex.Header header = FileIndex.header(in, file, id);
         isUnidentified = header == null || header.id() != id;
-        accept(header == null ? BlockMask.NONE : header.mask());
+        mayBeUnmasked = header == null || header.mask() == BlockMask.NONE;
         if (header != null) {
+            accept(header.mask());
             idInHeader = header.id();
             if (header.id() == id && header.isClosed()) {
                 // A closed file is scanned only because some part of it has failed a check.
@@ -115,8 +125,7 @@ final class FileScan {
     }
 
     private void accept(long mask) {
-        masks = LongStream.concat(LongStream.of(masks), LongStream.of(mask))
-                .distinct()
+        masks = LongStream.concat(LongStream.of(masks), LongStream.of(mask)).filter(each -> each != BlockMask.NONE).distinct()
                 .toArray();
     }
 
@@ -140,7 +149,15 @@ final class FileScan {
         int found = 0;
         int at = Math.max(from, searchedTo);
         while (at < to) {
-            int tries = Math.min(WINDOW_BYTES, to - at);
+            if (at == provedStart) {
+                int size = takeUnmasked(file, at, end - at);
+                found += size;
+                at += size;
+                if (size > 0) {
+                    continue;
+                }
+            }
+            int tries = Math.min(WINDOW_BYTES, (provedStart > at ? Math.min(to, provedStart) : to) - at);
             byte[] window = in.read(file, at, tries + Block.HEADER_BYTES, limit);
             int skipped = 0;
             while (skipped < tries && !mayBegin(window, skipped, end - at - skipped)) {
@@ -170,16 +187,43 @@ final class FileScan {
     private int take(Disk.File file, int at, byte[] window, int inWindow, int room) throws IOException {
         for (long mask : masks) {
             int size = BlockMask.claimedSize(window, inWindow, mask, room);
-            Block block = BlockMask.parse(in.read(file, at, size, limit), 0, mask);
-            if (block != null) {
-                builder.add(block, at, mask);
-                blocksEnd = at + size;
-                // Only a file whose blocks all bear its name can be closed as it is.
-                worsen(mask == id ? Verdict.SOUND : Verdict.UNTIDY);
+            if (takeIfSound(file, at, size, mask)) {
                 return size;
             }
         }
         return 0;
+    }
+
+    /** The same, of a block without a mask. It moves {@link #provedStart} past a damaged one too, if it can. */
+    private int takeUnmasked(Disk.File file, int at, int room) throws IOException {
+        if (!mayBeUnmasked) {
+            return 0;
+        }
+        byte[] header = in.read(file, at, Block.HEADER_BYTES, limit);
+        int claimed = BlockMask.claimedSize(header, 0, BlockMask.NONE, room);
+        if (takeIfSound(file, at, claimed, BlockMask.NONE)) {
+            provedStart += claimed;
+            return claimed;
+        }
+        for (int size : DamagedBlock.possibleSizes(header, 0, room).toArray()) {
+            if (Block.claimedSize(in.read(file, at + size, Block.HEADER_BYTES, 0), 0, room - size) > 0
+                    && DamagedBlock.has(in.read(file, at, size, limit), 0, size, DamagedBlock.claimedSpan(header, 0))) {
+                provedStart += size;
+                break;
+            }
+        }
+        return 0;
+    }
+
+    private boolean takeIfSound(Disk.File file, int at, int size, long mask) throws IOException {
+        Block block = BlockMask.parse(in.read(file, at, size, limit), 0, mask);
+        if (block != null) {
+            builder.add(block, at, mask);
+            blocksEnd = at + size;
+            // Only a file whose blocks all bear its name can be closed as it is.
+            worsen(mask == id ? Verdict.SOUND : Verdict.UNTIDY);
+        }
+        return block != null;
     }
 
     private void worsen(Verdict seen) {

@@ -195,6 +195,47 @@ class StoredFormatTest {
     }
 
     @Test
+    void norWhenItsFileHasLostItsHeaderToo() throws IOException {
+        Bench bench = new Bench();
+        bench.restart();
+        bench.write(forgery(0));
+        for (String name : bench.disk.list()) {
+            bench.overwrite(name, 0, new byte[FileFrames.FIRST_AT + Disk.SECTOR_BYTES]);
+        }
+        bench.restart();
+
+        assertThat(bench.store.held(VICTIM).spans()).isEmpty();
+    }
+
+    /** One frame of these blocks in an open journal, as 0.2.0 wrote it, with a flipped bit in each of these bytes of the first. */
+    private static Bench damagedFormatOne(List<Block> blocks, int... flipped) throws IOException {
+        long id = 7;
+        byte[] body = Block.join(blocks);
+        IntStream.of(flipped).forEach(at -> body[at] ^= 1);
+        ByteBuffer header = ByteBuffer.allocate(33).putInt(0).putInt(0x534C424B).putInt(1).putLong(id);
+        ByteBuffer frame = ByteBuffer.allocate(FileFrames.HEADER_BYTES).putInt(0).putLong(id).putInt(FileFrames.FIRST_AT).putInt(body.length);
+        Bench bench = new Bench();
+        bench.overwrite(DataFile.nameOf(id), 0, Bytes.stamp(header.array()));
+        bench.overwrite(DataFile.nameOf(id), FileFrames.FIRST_AT, Bytes.stamp(frame.array()));
+        bench.overwrite(DataFile.nameOf(id), FileFrames.FIRST_AT + FileFrames.HEADER_BYTES, body);
+        bench.restart();
+        return bench;
+    }
+
+    @Test
+    void norInAFileOfFormatOneWhereOneFlipCostsOnlyItsBlock() throws IOException {
+        List<Block> blocks = new ArrayList<>(forgery(0));
+        List<Block> sound = blocks(List.of(10, 20));
+        blocks.addAll(sound);
+        for (int at = 0; at <= Block.HEADER_BYTES; at++) {
+            Bench bench = damagedFormatOne(blocks, at);
+            assertThat(bench.store.held(VICTIM).spans()).isEmpty();
+            assertThat(bench.countReadable(sound)).as("after a flip in byte %d", at).isEqualTo(sound.size());
+            assertThat(damagedFormatOne(blocks, at, 100, 200).store.held(VICTIM).spans()).isEmpty();
+        }
+    }
+
+    @Test
     void anExtentLargerThanAStepOrThanOneIndexListIsRegroupedWhole() {
         List<Block> large = IntStream.range(0, 5)
                 .mapToObj(offset -> Block.of(new SegmentId(9, 1, 0), offset, 1, new byte[3 << 20]))
