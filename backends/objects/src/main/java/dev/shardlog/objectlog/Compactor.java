@@ -201,7 +201,8 @@ final class Compactor {
         ReadUploads read = new ReadUploads(catalog.incarnation(), segment, damaged.offset(), damaged.next(), 1, false);
         return packs.findAll(read)
                 .thenCompose(copies -> Futures.all(copies.stream()
-                        .map(copy -> fetcher.salvage(segment, copy, Map.of()).thenApply(found -> found.from(damaged.offset())))
+                        .map(copy -> fetcher.salvage(segment, copy, Map.of())
+                                .thenApply(found -> found.from(damaged.offset())))
                         .toList()))
                 .thenAccept(copies -> {
                     if (copies.stream()

@@ -1,9 +1,9 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.objectlog.Extents.Extent;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.DamagedBlock;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.Extents.Extent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

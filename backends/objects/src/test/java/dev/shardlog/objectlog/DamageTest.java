@@ -1,6 +1,5 @@
 package dev.shardlog.objectlog;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Bytes;
-
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -256,7 +255,8 @@ class DamageTest {
     @ValueSource(ints = {0, SIZE_BYTE, SPAN_BYTE, PAYLOAD_BYTE})
     void oneFlipInEveryCopyOfABlockDoesNotCostTheBlocksAfterIt(int at) {
         writeTwoCopies();
-        scene.shared().forEach(key -> bucket.damage(key, Table.parse(bytesOf(key), 0).bytes() + at));
+        scene.shared()
+                .forEach(key -> bucket.damage(key, Table.parse(bytesOf(key), 0).bytes() + at));
         scene.world.await(scene.verify(appender, 1, 3, 1000));
     }
 

@@ -1,7 +1,7 @@
 package dev.shardlog.broker.store;
 
-import dev.shardlog.loglet.DamagedBlock;
 import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.DamagedBlock;
 import dev.shardlog.runtime.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ final class FileScan {
     private boolean isUnidentified;
 
     private boolean mayBeUnmasked;
- private Verdict verdict = Verdict.SOUND;
+    private Verdict verdict = Verdict.SOUND;
     private boolean metUnreadable;
     private long idInHeader;
     private int limit;
@@ -52,7 +52,8 @@ final class FileScan {
     FileScan(PageReader in, long id) {
         this.in = in;
         this.id = id;
-        this.idInHeader = id; this.idInFrames = id;
+        this.idInHeader = id;
+        this.idInFrames = id;
         this.masks = new long[] {id};
         this.builder = new ExtentBuilder(id, extents::add);
     }
@@ -125,7 +126,9 @@ final class FileScan {
     }
 
     private void accept(long mask) {
-        masks = LongStream.concat(LongStream.of(masks), LongStream.of(mask)).filter(each -> each != BlockMask.NONE).distinct()
+        masks = LongStream.concat(LongStream.of(masks), LongStream.of(mask))
+                .filter(each -> each != BlockMask.NONE)
+                .distinct()
                 .toArray();
     }
 

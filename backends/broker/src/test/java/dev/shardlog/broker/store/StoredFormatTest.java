@@ -212,8 +212,13 @@ class StoredFormatTest {
         long id = 7;
         byte[] body = Block.join(blocks);
         IntStream.of(flipped).forEach(at -> body[at] ^= 1);
-        ByteBuffer header = ByteBuffer.allocate(33).putInt(0).putInt(0x534C424B).putInt(1).putLong(id);
-        ByteBuffer frame = ByteBuffer.allocate(FileFrames.HEADER_BYTES).putInt(0).putLong(id).putInt(FileFrames.FIRST_AT).putInt(body.length);
+        ByteBuffer header =
+                ByteBuffer.allocate(33).putInt(0).putInt(0x534C424B).putInt(1).putLong(id);
+        ByteBuffer frame = ByteBuffer.allocate(FileFrames.HEADER_BYTES)
+                .putInt(0)
+                .putLong(id)
+                .putInt(FileFrames.FIRST_AT)
+                .putInt(body.length);
         Bench bench = new Bench();
         bench.overwrite(DataFile.nameOf(id), 0, Bytes.stamp(header.array()));
         bench.overwrite(DataFile.nameOf(id), FileFrames.FIRST_AT, Bytes.stamp(frame.array()));
@@ -230,8 +235,11 @@ class StoredFormatTest {
         for (int at = 0; at <= Block.HEADER_BYTES; at++) {
             Bench bench = damagedFormatOne(blocks, at);
             assertThat(bench.store.held(VICTIM).spans()).isEmpty();
-            assertThat(bench.countReadable(sound)).as("after a flip in byte %d", at).isEqualTo(sound.size());
-            assertThat(damagedFormatOne(blocks, at, 100, 200).store.held(VICTIM).spans()).isEmpty();
+            assertThat(bench.countReadable(sound))
+                    .as("after a flip in byte %d", at)
+                    .isEqualTo(sound.size());
+            assertThat(damagedFormatOne(blocks, at, 100, 200).store.held(VICTIM).spans())
+                    .isEmpty();
         }
     }
 
