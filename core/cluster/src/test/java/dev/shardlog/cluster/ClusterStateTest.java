@@ -89,6 +89,10 @@ final class ClusterStateTest {
     }
 
     private void indexersPass(long position) {
+        for (String name : state.settings().expected(Role.INDEXER)) {
+            apply(new MemberCommand.Join(
+                    new Member(name, Role.INDEXER, "a", "", new Address(name, 1), "", 1, Liveness.UP), 0));
+        }
         state.layout().replicasOf(0).forEach(name -> apply(new ConsumerCommand.Pass(name, 0, Map.of(0, position))));
     }
 
