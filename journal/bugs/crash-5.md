@@ -1,8 +1,22 @@
-# crash-5: a failover stops the heir after many short-lived producers
+# crash-5: a failover stopped the heir after many short-lived producers
 
-**Open, and not yet tried.** Found by the tester of the log, a model: 3,000 jobs on 1,024 shards, and a writer of 512 MiB.
+**Found by** the tester of the log, a model: 3,000 jobs on 1,024 shards, and a writer of 512 MiB.
 
-Producers are bounded for each shard, and not for a writer. By reading, so are idempotency keys at a takeover. A lower limit for each shard would weaken the promise of 16,384, so a fix needs a packed table,
-as keys have, and a budget for the whole writer.
+**Cause.** Producers were bounded for each shard and not for a writer, at about 200 bytes each. A takeover counted neither them nor idempotency keys, and sent every checkpoint at once.
 
-**Test,** expected to fail: `ProducerTableTest.theTablesOfAllShardsFitInHalfOfASmallWritersHeap`.
+**Fix.**
+
+- A producer with nothing pending is kept in the bytes of its checkpoint, 54 with the index (`PackedProducers`). Checkpoints are unchanged.
+- All tables of a writer share half of its heap (`TableBudget`). It refuses new producers retryably while there is still room for another writer's shards, and health says so. Nothing is forgotten early.
+- A takeover claims its table as it reads and replays, and waits if there is no room. The metadata leader then moves that shard to a writer that has some; the balancer and a removal give a full writer none.
+
+**Looked at too.** A replay now packs and forgets as it goes. Checkpoints are as large as the tables, and all shards send theirs together at a takeover, at a fallback, and under an even load: each of these now takes turns.
+The windows of known pipelines grow too, so a writer that is over its budget takes their entries one at a time.
+
+**Rejected.** Forgetting early would be safe and kinder to new producers, but weakens the promise of 16,384. Reading idle producers back from the log on demand would make a cut need its old backend.
+
+**Tests.** `ProducerTableTest.theTablesOfAllShardsFitInHalfOfASmallWritersHeap` and `WriterMemoryTest`. The pacing of checkpoints has no test of its own.
+
+**Cost.** At the budget, new producers get 429 until old ones have been idle for a day, or a writer is added. That is about where the old writer died with no failover at all. Speed was not measured.
+
+**Left.** Room is kept for as many shards as the writer has. If more than half of the writers die while all are at their limit, some shards wait for another writer.

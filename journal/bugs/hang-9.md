@@ -1,8 +1,18 @@
-# hang-9: stuck shards starve their writer's healthy ones
+# hang-9: stuck shards and late readers starved a writer
 
-**Open, and not yet tried.** Found by the tester of the log, a model.
+**Found by** the tester of the log, a model.
 
-Shards on a dead backend, with no fallback, fill their writer's memory, and its other shards get 429. `Intake.hasRoom` lets a shard that holds nothing take an entry of any size, so the shares do not hold.
-Also, a thousand readers that are a minute behind stall a writer until it loses its shard, since `TailCache.read` walks its list for each.
+**How it showed.** Shards on a dead backend, with no fallback, filled their writer's memory, and its other shards got 429. A thousand readers that were a minute behind stalled a writer until it lost its shard.
 
-**Test,** expected to fail: `StuckShardsTest`. The readers' part has none.
+**Cause.** `Intake.hasRoom` let a shard that held nothing take an entry of any size, so the shares did not hold. `TailCache.read` walked back from the newest batch for each reader.
+
+**Fix.** A share counts the entry's size (`WriteBudget`). An entry that is larger than its shard's share borrows from a part that each backend has to itself, so large writes to healthy shards pass too.
+The cache keeps a signpost for every 64 batches of a shard, and a read starts from one.
+
+**Rejected.** Telling stuck shards by their age: when a backend has just died, none is old yet.
+
+**Tests.** `StuckShardsTest` and `TailCacheTest.aReadFarBehindCostsWhatItReturns`.
+
+**Cost.** The even shares are 36 MiB and not 48. Speed was not measured.
+
+**Left.** Stuck shards can use up their own backend's part, so a healthy shard of the same backend then takes only writes that fit its share.

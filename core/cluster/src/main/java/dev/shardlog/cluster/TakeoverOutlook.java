@@ -15,7 +15,11 @@ import java.util.function.Function;
 public record TakeoverOutlook(ClusterState state, Function<String, Condition> conditions) {
     public boolean isGood(Shard shard, String heir) {
         List<String> missed = conditions.apply(heir).missed();
-        return shard.chain().unended().stream().allMatch(segment -> canSeal(segment, missed));
+        return hasMemory(heir) && shard.chain().unended().stream().allMatch(segment -> canSeal(segment, missed));
+    }
+
+    public boolean hasMemory(String writer) {
+        return !conditions.apply(writer).figures().containsKey(Condition.TABLES_FULL);
     }
 
     /** How many of the servers that a takeover would ask are up, and do not answer this writer. */

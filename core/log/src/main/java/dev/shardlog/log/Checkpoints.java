@@ -3,6 +3,7 @@ package dev.shardlog.log;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Decides when a shard's log repeats its producer table, so that a takeover has little to replay. */
 final class Checkpoints {
@@ -13,12 +14,15 @@ final class Checkpoints {
 
     private final ProducerTable producers;
     private final LogTuning tuning;
+    private final IntPredicate hasRoom;
     private long newest = -1;
     private long bytesUntilNext;
     private int openingBytes;
     private boolean needsNewSegment;
 
-    Checkpoints(ProducerTable producers, LogTuning tuning) {
+    /** @param hasRoom whether one of so many bytes may go with a batch now. If not, it goes with a later one */
+    Checkpoints(ProducerTable producers, LogTuning tuning, IntPredicate hasRoom) {
+        this.hasRoom = hasRoom;
         this.producers = producers;
         this.tuning = tuning;
     }
@@ -27,8 +31,9 @@ final class Checkpoints {
     byte[] forNextBatch(WriteQueue queue) {
         byte[] checkpoint = Batch.NO_CHECKPOINT;
         if (bytesUntilNext <= 0 && !needsNewSegment) {
-            needsNewSegment = producers.maxCheckpointBytes() > tuning.checkpointBlockBytes();
-            if (!needsNewSegment) {
+            int bytes = producers.maxCheckpointBytes();
+            needsNewSegment = bytes > tuning.checkpointBlockBytes();
+            if (!needsNewSegment && hasRoom.test(bytes)) {
                 checkpoint = take(queue.released());
                 newest = queue.flushed();
             }

@@ -24,6 +24,7 @@ final class KeyTable {
     static final long KEPT_MICROS = TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME.plusSeconds(10));
 
     private static final int KEY_BYTES = 36;
+    private static final int PENDING_HEAP_BYTES = 200;
     private static final int LEAST_ROWS = 16;
 
     private static final int ISSUED = 0;
@@ -56,7 +57,7 @@ final class KeyTable {
         if (unreleased != null) {
             return unreleased;
         }
-        long row = newest[hash(key.issuedMicros(), key.nonce())];
+        long row = newest[hash(key.issuedMicros(), key.nonce(), newest.length)];
         while (row >= first) {
             int at = at(row);
             if (rows[at + ISSUED] == key.issuedMicros() && rows[at + NONCE] == key.nonce()) {
@@ -95,7 +96,7 @@ final class KeyTable {
         if (next - first == newest.length) {
             resize();
         }
-        int hash = hash(issued, nonce);
+        int hash = hash(issued, nonce, newest.length);
         long back = newest[hash] >= first ? next - newest[hash] : 0;
         int at = at(next);
         rows[at + ISSUED] = issued;
@@ -140,9 +141,13 @@ final class KeyTable {
         return (int) (row % newest.length) * FIELDS;
     }
 
-    private int hash(long issued, long nonce) {
+    static int hash(long issued, long nonce, int slots) {
         long mixed = (issued ^ Long.rotateLeft(nonce * 0x9E3779B97F4A7C15L, 32)) * 0x9E3779B97F4A7C15L;
-        return (int) ((mixed >>> 33) % newest.length);
+        return (int) ((mixed >>> 33) % slots);
+    }
+
+    long heapBytes() {
+        return (long) Long.BYTES * (rows.length + newest.length) + (long) PENDING_HEAP_BYTES * pending.size();
     }
 
     int maxEncodedBytes() {

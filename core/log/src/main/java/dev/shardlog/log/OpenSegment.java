@@ -78,6 +78,10 @@ public final class OpenSegment implements Loglet.Listener {
         appender.close();
     }
 
+    public String backend() {
+        return segment.backend();
+    }
+
     public long openedNs() {
         return openedNs;
     }

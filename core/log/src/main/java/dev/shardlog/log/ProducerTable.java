@@ -6,14 +6,15 @@ import dev.shardlog.protocol.LastEntries.Last;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerId;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,7 @@ import org.jspecify.annotations.Nullable;
  * and {@link KeyTable idempotency keys}, which can neither crowd out producers nor expire them.
  *
  * <pre>
- * checkpoint: | as of position:8 | -2:8 | producers:4 | producer... | forgotten producers | keys
- * producer:   | issued:8 | nonce:8 | receipts:4 | receipt...
- * receipt:    | sequence:8 | position:8 | timestamp:8 | checksum:4
+ * | as of position:8 | -2:8 | producers:4 | {@link PackedProducers producer}... | forgotten producers | keys
  * </pre>
  *
  * In the checkpoints of 0.2.0 and earlier, a watermark stands in place of the -2: any producer issued before it may have
@@ -45,11 +44,12 @@ final class ProducerTable {
         }
     }
 
+    /** A producer's receipts besides its last. {@code drop} returns how many of them went. */
+    private record Window(int spare, long lastPosition, long lastTimestamp, IntSupplier drop) {}
+
     private static final Match FRESH = new Fresh();
     private static final long LAYOUT = -2;
-    private static final int HEADER_BYTES = 20;
-    private static final int PRODUCER_BYTES = 20;
-    private static final int RECEIPT_BYTES = 28;
+    private static final int HEADER_BYTES = 16;
 
     /** An id dated further ahead than this is kept until its time, and counts against a limit of its own. */
     private static final long AHEAD_MICROS = TimeUnit.SECONDS.toMicros(5);
@@ -67,7 +67,7 @@ final class ProducerTable {
 
     private static final long SWEEP_EVERY_MICROS = TimeUnit.MINUTES.toMicros(1);
 
-    private final Map<ProducerId, Receipts> histories = new HashMap<>();
+    private final KnownProducers histories;
     private final ForgottenProducers forgotten = new ForgottenProducers();
     private final KeyTable keys = new KeyTable();
     private final LogTuning tuning;
@@ -80,7 +80,12 @@ final class ProducerTable {
     private long lastSweepMicros;
 
     ProducerTable(LogTuning tuning) {
+        this(tuning, new PackedProducers());
+    }
+
+    private ProducerTable(LogTuning tuning, PackedProducers producers) {
         this.tuning = tuning;
+        this.histories = new KnownProducers(producers);
     }
 
     /** A table for a shard whose checkpoints are lost. It refuses every producer issued so far. */
@@ -97,35 +102,30 @@ final class ProducerTable {
 
     static ProducerTable restore(LogTuning tuning, ByteBuffer checkpoint, long nowMicros) {
         long layout = checkpoint.position(Long.BYTES).getLong();
-        ProducerTable table = new ProducerTable(tuning);
+        ProducerTable table = new ProducerTable(tuning, PackedProducers.decode(checkpoint, checkpoint.getInt()));
         if (layout > 0) {
             table.forgotten.addAllUntil(layout - 1, nowMicros);
-        }
-        List<Map.Entry<ProducerId, Receipt>> oldKeys = new ArrayList<>();
-        for (int producers = checkpoint.getInt(); producers > 0; producers--) {
-            ProducerId producer = new ProducerId(checkpoint.getLong(), checkpoint.getLong());
-            Receipts history = new Receipts();
-            for (int receipts = checkpoint.getInt(); receipts > 0; receipts--) {
-                history.add(checkpoint.getLong(), checkpoint.getLong(), checkpoint.getLong(), checkpoint.getInt(), 0);
-            }
-            if (producer.isKey()) {
-                oldKeys.add(Map.entry(producer, history.last()));
-            } else {
-                table.histories.put(producer, history);
-            }
-        }
-        oldKeys.sort(Comparator.comparingLong(key -> key.getValue().position));
-        for (Map.Entry<ProducerId, Receipt> key : oldKeys) {
-            Receipt receipt = key.getValue();
-            table.keys
-                    .add(key.getKey(), receipt.position, receipt.timestamp, receipt.checksum)
-                    .released();
         }
         if (layout == LAYOUT) {
             table.forgotten.decode(checkpoint);
             table.keys.decode(checkpoint);
+        } else {
+            table.moveOldKeys();
         }
         return table;
+    }
+
+    private void moveOldKeys() {
+        List<PackedProducers.Row> oldKeys = histories
+                .packed()
+                .filter(row -> row.producer().isKey())
+                .sorted(Comparator.comparingLong(PackedProducers.Row::lastPosition))
+                .toList();
+        for (PackedProducers.Row row : oldKeys) {
+            Receipt receipt = row.unpack().last();
+            keys.add(row.producer(), receipt.position, receipt.timestamp, receipt.checksum)
+                    .released();
+        }
     }
 
     /** It asks for the time only if the producer is a key or unknown. */
@@ -165,7 +165,11 @@ final class ProducerTable {
     }
 
     private static boolean isAhead(ProducerId producer, long nowMicros) {
-        return producer.issuedMicros() > nowMicros + AHEAD_MICROS;
+        return isAhead(producer.issuedMicros(), nowMicros);
+    }
+
+    private static boolean isAhead(long issuedMicros, long nowMicros) {
+        return issuedMicros > nowMicros + AHEAD_MICROS;
     }
 
     private Match matchKey(Entry entry, Now now) {
@@ -195,14 +199,14 @@ final class ProducerTable {
         if (producer.isKey()) {
             return keys.add(producer, position, timestamp, keyChecksum(entry));
         }
-        Receipts history = histories.get(producer);
-        if (history == null) {
-            history = new Receipts();
-            histories.put(producer, history);
-            datedAhead += isAhead(producer, nowMicros) ? 1 : 0;
-        }
+        datedAhead += !knows(producer) && isAhead(producer, nowMicros) ? 1 : 0;
         addedSinceSweep++;
-        return history.add(entry.sequence(), position, timestamp, entry.checksum(), entry.window());
+        return histories.add(entry, position, timestamp);
+    }
+
+    /** Whether a new entry of this producer would add only a receipt. */
+    boolean knows(ProducerId producer) {
+        return histories.get(producer) != null;
     }
 
     /** A producer's last entry in this shard, or null until that is released. */
@@ -223,6 +227,14 @@ final class ProducerTable {
         return keys.size();
     }
 
+    long producerBytes() {
+        return histories.heapBytes() + 2L * forgotten.encodedBytes();
+    }
+
+    long heapBytes() {
+        return producerBytes() + keys.heapBytes();
+    }
+
     /** Keeps the table within its limits. It is cheap unless there is something to do. */
     void tidy(long released, Now now) {
         keys.expire(now);
@@ -231,6 +243,11 @@ final class ProducerTable {
                 || now.shardMicros() - lastSweepMicros > SWEEP_EVERY_MICROS) {
             sweep(released, now);
         }
+    }
+
+    /** See {@link KnownProducers#packIfDue}. */
+    void pack(long released, long leastBytes) {
+        histories.packIfDue(released, leastBytes);
     }
 
     private boolean hasManyProducers() {
@@ -246,36 +263,37 @@ final class ProducerTable {
         // By the shard's time, which never falls: these go without a trace, so they must stay refused.
         long farMicros = now.shardMicros() + FAR_AHEAD_MICROS;
         long idleSince = now.shardMicros() - TimeUnit.MICROSECONDS.convert(tuning.producerIdle());
+        histories.pack(released);
         histories
-                .entrySet()
-                .removeIf(known -> known.getKey().issuedMicros() > farMicros
-                        && known.getValue().last().timestamp < idleSince
-                        && known.getValue().last().position < released);
-        datedAhead = (int) histories.keySet().stream()
-                .filter(producer -> isAhead(producer, now.clusterMicros()))
-                .count();
+                .packed()
+                .filter(row -> row.issuedMicros() > farMicros && row.lastTimestamp() < idleSince)
+                .forEach(PackedProducers.Row::remove);
+        datedAhead = histories.count(issuedMicros -> isAhead(issuedMicros, now.clusterMicros()));
 
         long crowdedBelow = hasManyProducers() ? lastPositionOfIdlestKept(now.clusterMicros()) : 0;
-        histories.entrySet().removeIf(known -> {
-            Receipt last = known.getValue().last();
-            long issuedMicros = known.getKey().issuedMicros();
-            // One whose date has not come stays, or producers that are still to be issued might be taken for it.
-            boolean goes = (last.position < crowdedBelow || last.timestamp < idleSince)
-                    && last.position < released
-                    && issuedMicros < now.clusterMicros();
-            if (goes) {
-                forgotten.add(issuedMicros, issuedMicros, last.sequence);
-            }
-            return goes;
-        });
+        histories
+                .packed()
+                .filter(row -> row.lastPosition() < crowdedBelow || row.lastTimestamp() < idleSince)
+                // One whose date has not come stays, or producers that are still to be issued might be taken for it.
+                .filter(row -> row.issuedMicros() < now.clusterMicros())
+                .forEach(row -> {
+                    forgotten.add(row.issuedMicros(), row.issuedMicros(), row.lastSequence());
+                    row.remove();
+                });
         forgotten.compact(now.clusterMicros());
         dropReceipts(released, now.shardMicros());
+        histories.pack(released);
     }
 
     private long lastPositionOfIdlestKept(long nowMicros) {
-        long[] positions = histories.entrySet().stream()
-                .filter(known -> !isAhead(known.getKey(), nowMicros))
-                .mapToLong(known -> known.getValue().last().position)
+        long[] positions = LongStream.concat(
+                        histories
+                                .packed()
+                                .filter(row -> !isAhead(row.issuedMicros(), nowMicros))
+                                .mapToLong(PackedProducers.Row::lastPosition),
+                        histories.active().stream()
+                                .filter(known -> !isAhead(known.getKey(), nowMicros))
+                                .mapToLong(known -> known.getValue().last().position))
                 .sorted()
                 .toArray();
         return positions[positions.length - tuning.producers()];
@@ -283,57 +301,42 @@ final class ProducerTable {
 
     /** A pipeline that stops leaves its whole window behind. The idlest lose theirs, and a resend is then refused. */
     private void dropReceipts(long released, long nowMicros) {
-        long spare = histories.values().stream()
-                .mapToLong(history -> history.size() - 1)
-                .sum();
-        long many = tuning.receipts() / MANY_RECEIPTS_DIVISOR;
-        if (spare <= many) {
-            return;
-        }
-        List<Receipts> idlestFirst = histories.values().stream()
-                .filter(history -> history.size() > 1)
-                .sorted(Comparator.comparingLong(history -> history.last().position))
+        List<Window> windows = Stream.concat(
+                        histories
+                                .packed()
+                                .filter(row -> row.receipts() > 1)
+                                .map(row -> new Window(
+                                        row.receipts() - 1, row.lastPosition(), row.lastTimestamp(), row::keepLast)),
+                        histories.active().stream()
+                                .map(Map.Entry::getValue)
+                                .map(history -> new Window(
+                                        history.size() - 1,
+                                        history.last().position,
+                                        history.last().timestamp,
+                                        () -> history.keepLastBelow(released))))
+                .sorted(Comparator.comparingLong(Window::lastPosition))
                 .toList();
-        for (Receipts history : idlestFirst) {
-            boolean isDone = nowMicros - Math.max(history.last().timestamp, firstSweepMicros) > DONE_AFTER_MICROS;
-            if (spare <= (isDone ? many : tuning.receipts())) {
+        long spare = windows.stream().mapToLong(Window::spare).sum();
+        for (Window window : windows) {
+            boolean isDone = nowMicros - Math.max(window.lastTimestamp(), firstSweepMicros) > DONE_AFTER_MICROS;
+            if (spare <= (isDone ? tuning.receipts() / MANY_RECEIPTS_DIVISOR : tuning.receipts())) {
                 return;
             }
-            spare -= history.keepLastBelow(released);
+            spare -= window.drop().getAsInt();
         }
     }
 
     /** At least the size of a checkpoint made now. */
     int maxCheckpointBytes() {
-        int size = HEADER_BYTES + forgotten.encodedBytes() + keys.maxEncodedBytes();
-        for (Receipts history : histories.values()) {
-            size += PRODUCER_BYTES + RECEIPT_BYTES * history.size();
-        }
-        return size;
+        return HEADER_BYTES + histories.maxEncodedBytes() + forgotten.encodedBytes() + keys.maxEncodedBytes();
     }
 
     /** The table as it was before the entry at {@code asOf}, which must not lie below a released one. */
     byte[] checkpoint(long asOf) {
-        ByteBuffer out = ByteBuffer.allocate(maxCheckpointBytes()).position(HEADER_BYTES);
-        int producers = 0;
-        for (Map.Entry<ProducerId, Receipts> known : histories.entrySet()) {
-            if (known.getValue().first().position < asOf) {
-                producers++;
-                put(out, known.getKey(), known.getValue(), asOf);
-            }
-        }
+        ByteBuffer out = ByteBuffer.allocate(maxCheckpointBytes()).putLong(asOf).putLong(LAYOUT);
+        histories.encode(out, asOf);
         forgotten.encode(out);
         keys.encode(out, asOf);
-        int size = out.position();
-        out.rewind().putLong(asOf).putLong(LAYOUT).putInt(producers);
-        return Arrays.copyOf(out.array(), size);
-    }
-
-    private static void put(ByteBuffer out, ProducerId producer, Receipts history, long asOf) {
-        out.putLong(producer.issuedMicros()).putLong(producer.nonce()).putInt(history.countBelow(asOf));
-        for (Receipt receipt = history.first(); receipt != null && receipt.position < asOf; receipt = receipt.next) {
-            out.putLong(receipt.sequence).putLong(receipt.position).putLong(receipt.timestamp);
-            out.putInt(receipt.checksum);
-        }
+        return Arrays.copyOf(out.array(), out.position());
     }
 }

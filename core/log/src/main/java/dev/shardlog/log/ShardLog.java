@@ -43,6 +43,12 @@ public final class ShardLog {
         /** The log has become writable ahead of its first link. */
         void opened(ShardLog log);
 
+        /** Whether there is memory to remember a new entry. If so, it is logged. */
+        boolean mayRemember(Entry entry, boolean isProducerKnown);
+
+        /** Whether there is memory to send a checkpoint of this size with a batch. If so, it is sent. */
+        boolean mayCheckpoint(int bytes);
+
         /** The cluster's time. */
         long nowMicros();
 
@@ -99,7 +105,7 @@ public final class ShardLog {
         this.now = clock::now;
         this.stamped = new Now(owner.nowMicros(), inheritance.timestamp);
         this.queue = new WriteQueue(inheritance.end());
-        this.checkpoints = new Checkpoints(producers, tuning);
+        this.checkpoints = new Checkpoints(producers, tuning, owner::mayCheckpoint);
         this.onReleased = batch -> owner.released(this, batch);
         List<byte[]> opening = opening(inheritance.end());
         // A later takeover must know how many blocks to look for, so an announced segment opens with one.
@@ -128,10 +134,12 @@ public final class ShardLog {
                 }
             }
             case ProducerTable.Fresh _ -> {
-                if (refusal == null) {
+                if (refusal != null) {
+                    waiter.refuse(place, refusal);
+                } else if (owner.mayRemember(entry, producers.knows(entry.producer()))) {
                     stage(entry).await(waiter, place);
                 } else {
-                    waiter.refuse(place, refusal);
+                    waiter.refuse(place, entry.producer().isKey() ? Verdict.TOO_MANY_KEYS : Verdict.OVERLOADED);
                 }
             }
         }
@@ -182,6 +190,11 @@ public final class ShardLog {
         producers.tidy(tail(), clock.now());
     }
 
+    /** Call now and then, so that little more than {@code slackBytes} goes to producers that are not packed. */
+    public void pack(long slackBytes) {
+        producers.pack(tail(), slackBytes);
+    }
+
     /** A producer's last entry, or null until that is released. */
     public LastEntries.@Nullable Last lastEntry(ProducerId producer) {
         return producers.lastEntry(shard, producer, tail(), clock.now());
@@ -190,6 +203,16 @@ public final class ShardLog {
     /** How many entries with idempotency keys it remembers. */
     public int keyCount() {
         return producers.keyCount();
+    }
+
+    /** The heap that its producers take. */
+    public long producerBytes() {
+        return producers.producerBytes();
+    }
+
+    /** The same, with its idempotency keys. */
+    public long tableBytes() {
+        return producers.heapBytes();
     }
 
     /** Whether {@link #cut} may be called. A link that may have been proposed has to be settled first. */
@@ -382,12 +405,15 @@ public final class ShardLog {
         return current().segment;
     }
 
-    /** The size of the newest segment's checkpoint, if that is not durable yet and was sent {@code within} this time. */
-    public int checkpointBytesUnderWay(Duration within) {
+    /** The newest segment, while its checkpoint is on its way to the backend. */
+    public @Nullable OpenSegment unconfirmedOpening() {
         OpenSegment newest = state.next() == null ? state.current() : state.next();
-        return newest == null || newest.hasDurableCheckpoint() || loop.hasElapsed(newest.openedNs(), within)
-                ? 0
-                : checkpoints.openingBytes();
+        return newest == null || newest.hasDurableCheckpoint() ? null : newest;
+    }
+
+    /** The size of the newest segment's checkpoint. */
+    public int openingBytes() {
+        return checkpoints.openingBytes();
     }
 
     public boolean isSegmentFull() {

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +61,11 @@ public final class Takeover {
     private final ChainReader reader;
     private final LogTuning tuning;
     private final long nowMicros;
+    private final LongConsumer memory;
 
-    public Takeover(Loop loop, Chain chain, ChainReader reader, LogTuning tuning, long nowMicros) {
+    /** @param memory is told how many bytes the takeover now needs, and throws a transient {@link Failure} if it must wait */
+    public Takeover(Loop loop, Chain chain, ChainReader reader, LogTuning tuning, long nowMicros, LongConsumer memory) {
+        this.memory = memory;
         this.loop = loop;
         this.chain = chain;
         this.reader = reader;
@@ -101,7 +105,7 @@ public final class Takeover {
     }
 
     private CompletableFuture<Inheritance> adopt(Segment open, Segment announced, long length) {
-        return reader.opening(announced).thenCompose(pieces -> {
+        return opening(announced).thenCompose(pieces -> {
             long start = ProducerTable.asOf(Batch.checkpointIn(pieces));
             if (start < open.start()) {
                 throw broken("segment " + announced.id() + " to start after " + open.id());
@@ -186,17 +190,25 @@ public final class Takeover {
     /** A batch that a cut carried over may point at, or hold, a checkpoint older than the segment's own first one. */
     private CompletableFuture<List<Batch>> newestCheckpoint(Segment segment, long end) {
         if (end == segment.start()) {
-            return reader.opening(segment);
+            return opening(segment);
         }
         return batchAt(segment, end - 1, end).thenCompose(newest -> {
             if (newest.newestCheckpoint() < segment.start()) {
-                return reader.opening(segment);
+                return opening(segment);
             }
             return batchAt(segment, newest.newestCheckpoint(), end)
                     .thenCompose(holder -> ProducerTable.asOf(holder.checkpoint()) < segment.start()
-                            ? reader.opening(segment)
+                            ? opening(segment)
                             : completedFuture(List.of(holder)));
         });
+    }
+
+    /** The first pieces are held while the others are read. */
+    private CompletableFuture<List<Batch>> opening(Segment segment) {
+        if (segment.openingLength() > 1) {
+            memory.accept((long) segment.openingLength() * tuning.checkpointBlockBytes());
+        }
+        return reader.opening(segment);
     }
 
     private CompletableFuture<Batch> batchAt(Segment segment, long position, long end) {
@@ -205,6 +217,9 @@ public final class Takeover {
 
     private CompletableFuture<Inheritance> replay(
             Inheritance found, Segment segment, long from, long end, int maxBytes) {
+        found.producers.tidy(from, new Now(nowMicros, Math.max(nowMicros, found.timestamp)));
+        found.producers.pack(from, 0);
+        memory.accept(found.producers.heapBytes());
         if (from == end) {
             return completedFuture(found);
         }

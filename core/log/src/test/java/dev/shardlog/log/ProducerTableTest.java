@@ -10,7 +10,6 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -63,6 +62,7 @@ class ProducerTableTest {
         if (match instanceof ProducerTable.Fresh) {
             add(entry, next++, nowMicros).released();
             table.tidy(next, new Now(nowMicros, nowMicros));
+            table.pack(next, 300);
         }
         return match;
     }
@@ -218,7 +218,6 @@ class ProducerTableTest {
 
     /** 3,000 short jobs have each written once to each of 1,024 shards. */
     @Test
-    @KnownBug(id = "crash-5", failsWith = "the heap that an heir needs")
     void theTablesOfAllShardsFitInHalfOfASmallWritersHeap() {
         for (int job = 0; job < 3000; job++) {
             add(entry(new ProducerId(job + 1, job), 1, 0), next++, 0).released();

@@ -46,7 +46,7 @@ class ShardLogTest implements ShardLog.Owner, Backend {
 
     private ShardLog takeOver() {
         chain = chain.nextEpoch();
-        Takeover.Inheritance found = world.await(new Takeover(node, chain, reader, tuning, nowMicros()).run());
+        Takeover.Inheritance found = world.await(new Takeover(node, chain, reader, tuning, nowMicros(), bytes -> {}).run());
         log = new ShardLog(node, reader, tuning, this, 0, chain.epoch(), found, HERE, null);
         link();
         return log;
@@ -247,6 +247,16 @@ class ShardLogTest implements ShardLog.Owner, Backend {
             }
         }
         assertThat(largest).isLessThan(40 << 10);
+    }
+
+    @Override
+    public boolean mayRemember(Entry entry, boolean isProducerKnown) {
+        return true;
+    }
+
+    @Override
+    public boolean mayCheckpoint(int bytes) {
+        return true;
     }
 
     @Override

@@ -49,6 +49,9 @@ public record Condition(
     /** The metadata leader adds it to a writer's figures: 1 once the writer has shown that it can take more shards. */
     public static final String FIT = "fit";
 
+    /** Present while the producers and idempotency keys that a writer remembers leave no memory for more shards. */
+    public static final String TABLES_FULL = "producer_tables_full";
+
     /** Present while a node has failed for a while to read its bucket, or has refused it. */
     public static final String BUCKET_UNREADABLE = "bucket_unreadable";
 

@@ -32,6 +32,7 @@ import java.util.function.Predicate;
  * <tr><td>has fallen back, because it alone does not reach the shard's target</td><td>{@link Timings#patientSilence}</td></tr>
  * <tr><td>reaches a backend that confirms only the others' writes</td><td>it reports the shard as unwritable</td></tr>
  * <tr><td>is stuck in its takeover, and misses more of its holders than the heir</td><td>{@link Timings#patientSilence}</td></tr>
+ * <tr><td>is stuck in its takeover, and has no memory left while the heir has</td><td>the same</td></tr>
  * <tr><td>is leaving, or only the leader can call it</td><td>an heir has a good {@link TakeoverOutlook}</td></tr>
  * </table>
  */
@@ -83,6 +84,7 @@ final class Handover {
             if (writer.undialable()
                     || writer.secluded()
                     || state.isLeaving(writer.name())
+                    || !outlook.hasMemory(writer.name())
                     || !writer.condition().missed().isEmpty()
                     || !missedBy(writer).isEmpty()
                     || !writer.condition().unwritable().isEmpty()) {
@@ -136,7 +138,9 @@ final class Handover {
                                 && heir.trusted()
                                 && outlook.isGood(shard, heir.name()))
                         || (state.isLeaving(owner.name()) && outlook.isGood(shard, heir.name()))
+                        || (isStuck && !outlook.hasMemory(owner.name()) && outlook.hasMemory(heir.name()))
                         || (isStuck
+                                && outlook.hasMemory(heir.name())
                                 && outlook.holdersMissed(shard, heir.name())
                                         < outlook.holdersMissed(shard, owner.name()))
                         || (isStranded

@@ -23,14 +23,11 @@ final class Intake {
     private final Loop loop;
     private final Metadata metadata;
     private final OwnedShards shards;
-    private final long limitBytes;
+    private final WriteBudget budget;
     private final long keyLimit;
     private final Trigger send;
     private final ArrayDeque<Reply> inFlight = new ArrayDeque<>();
     private final ArrayDeque<Reply> withNews = new ArrayDeque<>();
-
-    /** At least what the shards hold. Recounting them for every request would cost more than it is worth. */
-    private long heldBytesAtMost;
 
     private long refusals;
     private long keys;
@@ -39,7 +36,7 @@ final class Intake {
         this.loop = loop;
         this.metadata = metadata;
         this.shards = shards;
-        this.limitBytes = tuning.unreleasedBytes();
+        this.budget = new WriteBudget(shards, tuning.unreleasedBytes());
         this.keyLimit = tuning.keys();
         this.send = new Trigger(loop, Duration.ZERO, this::sendNews);
     }
@@ -53,9 +50,7 @@ final class Intake {
         if (entries.isEmpty()) {
             throw Failure.invalid("an append with no entries");
         }
-        if (heldBytesAtMost >= limitBytes / 2) {
-            heldBytesAtMost = heldBytes();
-        }
+        budget.recountIfShort();
         Reply reply = new Reply(entries.size(), loop.nowNs(), earlyParts, this::hasNews);
         inFlight.addLast(reply);
         AliasFence.Basis basis = new AliasFence.Basis(append.aliases(), append.settled());
@@ -71,8 +66,7 @@ final class Intake {
             if (shard == null) {
                 reply.refuse(place, Verdict.MOVED);
             } else {
-                boolean hasRoom = hasRoom(shard);
-                heldBytesAtMost += hasRoom ? entry.size() : 0;
+                boolean hasRoom = budget.admits(shard, entry.size());
                 refusals += hasRoom ? 0 : 1;
                 reply.measure(place, entry, shard.meter);
                 shard.offer(entry, basis, reply, place, hasRoom ? refusalOfKey(entry) : Verdict.OVERLOADED);
@@ -90,19 +84,8 @@ final class Intake {
         return keys;
     }
 
-    /** Half of the memory goes to whoever asks first. The rest is shared evenly, so stuck shards starve no others. */
-    private boolean hasRoom(OwnedShard shard) {
-        return heldBytesAtMost < limitBytes / 2
-                || (heldBytesAtMost < limitBytes
-                        && shard.heldBytes() < limitBytes / 2 / shards.all().size());
-    }
-
     long heldBytes() {
-        long held = 0;
-        for (OwnedShard shard : shards.all()) {
-            held += shard.heldBytes();
-        }
-        return held;
+        return budget.heldBytes();
     }
 
     /** How many entries have met full queues. */

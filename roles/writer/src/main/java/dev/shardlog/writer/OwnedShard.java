@@ -47,6 +47,15 @@ final class OwnedShard {
     /** The furthest position that a reader has asked for during its takeover. */
     long furthestRead;
 
+    /** What the {@link TableBudget} counts for it until it has a log. */
+    long claimedBytes;
+
+    /** Its takeover's last claim, granted or not. The next attempt reads nothing until it has that much. */
+    long wantedBytes;
+
+    /** The size of the entry that last took it past its share of the {@link WriteBudget}. */
+    long borrowedBytes;
+
     private final AliasFence fence;
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private long parkedBytes;

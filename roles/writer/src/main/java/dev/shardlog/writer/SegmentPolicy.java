@@ -45,6 +45,9 @@ final class SegmentPolicy {
     /** Planned cuts and rolls wait while checkpoints of one part in this many of that are under way. */
     private static final int CHECKPOINT_PARTS = 12;
 
+    /** All wait while those for one backend take one part in this many of the memory for tables. */
+    private static final int TABLE_PARTS = 16;
+
     private final Loop loop;
     private final Metadata metadata;
     private final Function<String, Backend> backends;
@@ -66,7 +69,7 @@ final class SegmentPolicy {
         this.metadata = metadata;
         this.backends = backends;
         this.tuning = tuning;
-        this.pacer = new CheckpointPacer(tuning.unreleasedBytes() / CHECKPOINT_PARTS);
+        this.pacer = new CheckpointPacer(loop, tuning.unreleasedBytes() / CHECKPOINT_PARTS, tuning.tableBytes() / TABLE_PARTS);
     }
 
     /**
@@ -109,6 +112,10 @@ final class SegmentPolicy {
         return fallback.standingOf(backend) == PeerHealth.Standing.TRUSTED;
     }
 
+    CheckpointPacer pacer() {
+        return pacer;
+    }
+
     /** Cuts or rolls each of a writer's shards that is due. */
     void steer(Collection<OwnedShard> shards) {
         for (OwnedShard shard : pacer.beginRound(shards)) {
@@ -124,7 +131,8 @@ final class SegmentPolicy {
             return;
         }
         Optional<Destination> wanted = destination(metadata.state().shard(log.shard()));
-        if (wanted.isEmpty()) {
+        // A shard whose own checkpoint is stuck may be what fills the room, and only its cut can free that.
+        if (wanted.isEmpty() || (log.unconfirmedOpening() == null && !pacer.hasRoomOn(wanted.get().backend()))) {
             return;
         }
         if (!wanted.get().equals(Destination.of(log.segment()))

@@ -2,8 +2,12 @@ package dev.shardlog.writer;
 
 import dev.shardlog.log.Batch;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * The newest released batches of a writer's shards, within one budget. The oldest go first, whatever their shard.
@@ -11,6 +15,8 @@ import java.util.Map;
  * <p>They are copied into one ring. As objects they would live just long enough for the collector to move each of them,
  * with the loop stopped meanwhile. An address counts all the bytes that have ever entered the ring, so it also tells
  * whether they have been overwritten, and adding a batch reads nothing from the ring.
+ *
+ * <p>Every so many batches of a shard get a signpost on the heap, so that a read costs what it returns, however far behind it is.
  *
  * <pre>
  * 0                                  8          16     20
@@ -21,6 +27,7 @@ final class TailCache {
     private static final int POSITION_AT = 8;
     private static final int SIZE_AT = 16;
     private static final int HEADER_BYTES = 20;
+    private static final int BATCHES_PER_SIGNPOST = 64;
     private static final long NOWHERE = Long.MIN_VALUE;
 
     /** Joined blocks, of which the first starts at {@code position}. */
@@ -31,12 +38,20 @@ final class TailCache {
         long newestAddress = NOWHERE;
         long first;
         long next;
+        long batches;
+        long bytes;
+        final NavigableMap<Long, Signpost> signposts = new TreeMap<>();
     }
+
+    /** @param bytes those of all the shard's batches up to this one */
+    private record Signpost(Kept kept, long position, long address, long bytes) {}
 
     private final int capacity;
     private final Map<Integer, Kept> byShard = new HashMap<>();
+    private final ArrayDeque<Signpost> signposts = new ArrayDeque<>();
     private ByteBuffer ring = ByteBuffer.allocate(0);
     private long endAddress;
+    private long steps;
 
     TailCache(long limitBytes) {
         this.capacity = Math.toIntExact(limitBytes);
@@ -63,6 +78,7 @@ final class TailCache {
         int size = batch.block().size();
         if (HEADER_BYTES + size > capacity) {
             kept.newestAddress = NOWHERE;
+            kept.signposts.clear();
             return;
         }
         int restBytes = capacity - indexOf(endAddress);
@@ -76,7 +92,16 @@ final class TailCache {
         batch.block().copyTo(ring);
         kept.newestAddress = endAddress;
         kept.next = batch.next();
+        kept.bytes += size;
+        if (++kept.batches % BATCHES_PER_SIGNPOST == 0) {
+            signposts.addLast(new Signpost(kept, batch.position(), endAddress, kept.bytes));
+            kept.signposts.put(batch.position(), signposts.getLast());
+        }
         endAddress += HEADER_BYTES + size;
+        while (!signposts.isEmpty() && !isIntact(signposts.getFirst().address())) {
+            Signpost gone = signposts.removeFirst();
+            gone.kept().signposts.remove(gone.position());
+        }
     }
 
     /** Batches from the one that covers {@code from}: at least one, or none if that one is not kept. */
@@ -85,8 +110,7 @@ final class TailCache {
         if (kept == null || from < kept.first || from >= kept.next || !isIntact(kept.newestAddress)) {
             return new Run(from, new byte[0]);
         }
-        // Readers are nearly always near the end, so the search starts there.
-        int last = indexOf(kept.newestAddress);
+        int last = indexOf(addressBeyond(kept, from, maxBytes));
         int first = last;
         int bytes = sizeAt(first);
         while (positionAt(first) > from) {
@@ -95,6 +119,7 @@ final class TailCache {
                 return new Run(from, new byte[0]);
             }
             first = previous(first);
+            steps++;
             bytes += sizeAt(first);
         }
         for (; bytes > maxBytes && last != first; last = previous(last)) {
@@ -106,6 +131,24 @@ final class TailCache {
             ring.get(at + HEADER_BYTES, blocks, bytes, sizeAt(at));
         }
         return new Run(positionAt(first), blocks);
+    }
+
+    /** The address of a batch that lies no earlier than the last one of a read, and not far beyond it. */
+    private static long addressBeyond(Kept kept, long from, int maxBytes) {
+        Collection<Signpost> ahead = kept.signposts.tailMap(from, true).values();
+        long startBytes = -1;
+        for (Signpost signpost : ahead) {
+            startBytes = startBytes < 0 ? signpost.bytes() : startBytes;
+            if (signpost.bytes() - startBytes >= maxBytes) {
+                return signpost.address();
+            }
+        }
+        return kept.newestAddress;
+    }
+
+    /** How many batches all reads together have walked over. */
+    long steps() {
+        return steps;
     }
 
     private boolean isIntact(long address) {

@@ -14,6 +14,7 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.log.Takeover;
 import dev.shardlog.loglet.Loglet;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -37,6 +38,7 @@ final class Takeovers {
     private final LogTuning tuning;
     private final SegmentPolicy policy;
     private final Sightings sightings;
+    private final TableBudget tables;
     private final ShardLog.Owner events;
 
     Takeovers(
@@ -46,7 +48,9 @@ final class Takeovers {
             LogTuning tuning,
             SegmentPolicy policy,
             Sightings sightings,
+            TableBudget tables,
             ShardLog.Owner events) {
+        this.tables = tables;
         this.loop = loop;
         this.metadata = metadata;
         this.chains = chains;
@@ -93,8 +97,11 @@ final class Takeovers {
         Chain chain = metadata.state().shard(owned.number).chain();
         boolean wasInDoubt = Losses.isTailInDoubt(metadata.state(), owned.number);
         loop.when(
-                new Takeover(loop, chain, chains, tuning, metadata.nowMicros())
-                        .run()
+                Done.now()
+                        .thenCompose(begun -> {
+                            claim(owned, owned.wantedBytes);
+                            return new Takeover(loop, chain, chains, tuning, metadata.nowMicros(), bytes -> claim(owned, bytes)).run();
+                        })
                         .thenCompose(found -> wasInDoubt || Losses.isTailInDoubt(metadata.state(), owned.number)
                                 ? sightings
                                         .requireNoneFrom(found.end(), owned, metadata.state())
@@ -107,10 +114,18 @@ final class Takeovers {
                 found -> resume(owned, found),
                 failure -> {
                     LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());
+                    tables.release(owned);
                     owned.waitFor(failure.getMessage());
                     loop.schedule(
                             failure.kind() == Failure.Kind.INTERNAL ? BROKEN_PAUSE : PAUSE, () -> takeOver(owned));
                 });
+    }
+
+    private void claim(OwnedShard owned, long bytes) {
+        if (owned.phase() == OwnedShard.Phase.CLOSED) {
+            throw Failure.retryable("the shard has been given up");
+        }
+        tables.claim(owned, bytes);
     }
 
     private void resume(OwnedShard owned, Takeover.Inheritance found) {
@@ -131,8 +146,15 @@ final class Takeovers {
             loop.schedule(PAUSE, () -> resume(owned, found));
             return;
         }
-        owned.start(new ShardLog(
-                loop, chains, tuning, events, owned.number, owned.epoch, found, first.get(), announcement));
+        if (!policy.pacer().hasRoomOn(first.get().backend())) {
+            owned.waitFor("backend '" + first.get().backend() + "' to take other shards' checkpoints");
+            loop.schedule(PAUSE, () -> resume(owned, found));
+            return;
+        }
+        ShardLog log = new ShardLog(
+                loop, chains, tuning, events, owned.number, owned.epoch, found, first.get(), announcement);
+        policy.pacer().count(log);
+        owned.start(log);
         owned.observe(metadata.state());
     }
 }

@@ -13,6 +13,7 @@ import dev.shardlog.log.ChainReader;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.protocol.ShardSet;
 import dev.shardlog.reader.ClaimTails;
@@ -52,6 +53,7 @@ public final class Writer {
     private final OwnedShards shards = new OwnedShards();
     private final AliasFence aliases = new AliasFence(shards);
     private final Contacts contacts;
+    private final TableBudget tables;
     private final Takeovers takeovers;
     private final Fallback fallback;
     private final Meters meters;
@@ -87,8 +89,9 @@ public final class Writer {
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
         this.sightings = new Sightings(loop, network, shards);
+        this.tables = new TableBudget(shards, tuning.tableBytes());
         this.takeovers = new Takeovers(
-                loop, metadata, new ChainReader(backends), tuning.log(), steering, sightings, new Events());
+                loop, metadata, new ChainReader(backends), tuning.log(), steering, sightings, tables, new Events());
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
         network.serveInParts(Append.class, intake::append);
         new DetourServer(network, metadata, contacts, presence.name()).serve();
@@ -122,6 +125,7 @@ public final class Writer {
                     sightings.gaveUp(owned.number, log.tail());
                 }
                 shards.remove(owned);
+                tables.release(owned);
                 cache.forget(owned.number);
                 owned.close();
                 owned = null;
@@ -180,6 +184,7 @@ public final class Writer {
 
     private void tick() {
         intake.expire();
+        tables.recount(metadata.state());
         fallback.watch();
         steer.request();
         List<OwnedShard> stuck = shards.all().stream()
@@ -208,10 +213,11 @@ public final class Writer {
                 silent.add(shard.number);
             }
         }
-        List<String> problems = silent.isEmpty()
-                ? List.of()
-                : List.of("no backend confirms the writes of shards "
-                        + ShardSet.format(silent.stream().sorted().toList()));
+        List<String> problems = new ArrayList<>(tables.report(figures));
+        if (!silent.isEmpty()) {
+            problems.add("no backend confirms the writes of shards "
+                    + ShardSet.format(silent.stream().sorted().toList()));
+        }
         presence.report(new Condition(waitingFor, figures, problems, silent, List.of(), contacts.missed()));
     }
 
@@ -254,6 +260,16 @@ public final class Writer {
                 }
                 tails.mayHaveNews();
             });
+        }
+
+        @Override
+        public boolean mayRemember(Entry entry, boolean isProducerKnown) {
+            return tables.admits(entry, isProducerKnown);
+        }
+
+        @Override
+        public boolean mayCheckpoint(int bytes) {
+            return tables.admitsCheckpoint(bytes);
         }
 
         @Override

@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param unreleasedBytes the most that may be waiting to become durable
  * @param cacheBytes how much of what was released is kept for readers
  * @param keys how many entries with idempotency keys all its shards together remember at most
+ * @param tableBytes the {@link TableBudget}
  * @param segmentBytes the size at which a segment rolls
  * @param minSegmentAge segments also roll at half the retention, so that cleanup can follow, but no sooner than this,
  *     or half of it if they are large
@@ -20,6 +21,7 @@ public record WriterTuning(
         long unreleasedBytes,
         long cacheBytes,
         long keys,
+        long tableBytes,
         long segmentBytes,
         Duration minSegmentAge) {
     private static final long LARGE_SEGMENT_BYTES = 4 << 20;
@@ -33,6 +35,7 @@ public record WriterTuning(
             96 << 20,
             64 << 20,
             Runtime.getRuntime().maxMemory() / 4 / KEY_HEAP_BYTES,
+            Runtime.getRuntime().maxMemory() / 2,
             512 << 20,
             Duration.ofSeconds(4));
 

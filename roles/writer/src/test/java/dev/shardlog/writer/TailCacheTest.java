@@ -54,6 +54,25 @@ class TailCacheTest {
         assertThat(misses).isGreaterThan(1000);
     }
 
+    @Test
+    void aReadFarBehindCostsWhatItReturns() {
+        TailCache large = new TailCache(1 << 20);
+        large.follow(0);
+        List<Batch> log = new ArrayList<>();
+        for (int made = 0; made < 30_000; made++) {
+            log.add(batch(0, log.isEmpty() ? 0 : log.getLast().next(), random.nextInt(20)));
+            large.add(0, log.getLast());
+        }
+        for (int read = 0; read < 1000; read++) {
+            List<Batch> wanted = log.subList(log.size() - 1 - random.nextInt(10_000), log.size());
+            int maxBytes = random.nextInt(5000);
+            assertThat(large.read(0, wanted.getFirst().next() - 1, maxBytes).blocks())
+                    .isEqualTo(joinUpTo(wanted, maxBytes));
+            assertThat(large.read(0, read, maxBytes).blocks()).isEmpty();
+        }
+        assertThat(large.steps()).as("the batches walked over").isLessThan(1000 * 300);
+    }
+
     private Batch batch(int shard, long position, int payloadBytes) {
         byte[] payload = new byte[payloadBytes];
         random.nextBytes(payload);

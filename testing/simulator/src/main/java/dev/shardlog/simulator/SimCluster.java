@@ -81,6 +81,7 @@ public final class SimCluster {
     private final boolean servesHttp;
     private final UnaryOperator<String> zones;
     private List<Address> members;
+    private long tableBytes = 64 << 20;
     private final List<Consumer<ClusterState>> watchers = new ArrayList<>();
     private ClusterState newest = ClusterState.UNCREATED;
 
@@ -178,6 +179,11 @@ public final class SimCluster {
         node(name).skewClock(offset);
     }
 
+    /** Sets the memory for producers and idempotency keys of the writers that start from now on. */
+    public void limitTables(long bytes) {
+        tableBytes = bytes;
+    }
+
     /** Starts a node of the cluster on the given disk. */
     public void start(String name, SimDisk disk) {
         Running process = attach(name, disk);
@@ -194,7 +200,7 @@ public final class SimCluster {
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members));
             case COORDINATOR -> parts.startCoordinator();
-            case WRITER -> parts.startWriter(servesHttp ? 16 : 1);
+            case WRITER -> parts.startWriter(servesHttp ? 16 : 1, tableBytes);
             case BROKER -> parts.startBroker(backend);
             case OBJECT_LOG -> parts.startObjectLog(strayBuckets.getOrDefault(name, bucket), backend);
             case INDEXER -> parts.startIndexer(bucket);

@@ -86,13 +86,14 @@ final class SimRoles {
      * @param room how many times larger its queues and producer tables are. Those behind gateways must hold two of the
      *     largest request, and every gateway's producers, as on a real writer
      */
-    void startWriter(int room) {
+    void startWriter(int room, long tableBytes) {
         WriterTuning tuning = new WriterTuning(
                 new LogTuning(48 * room, Duration.ofDays(1), 8192, 4096, 1 << 10, 1 << 10),
                 Duration.ofNanos(500_000),
                 (64L << 10) * room,
                 4 << 10,
                 6000,
+                tableBytes,
                 32 << 10,
                 Duration.ofSeconds(3));
         var _ = new Writer(node, network, metadata, presence, backends, tuning);

@@ -7,29 +7,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** A simulated writer holds 64 KiB of writes that are not yet durable. */
 class StuckShardsTest {
-    /** A simulated writer holds 64 KiB of writes that are not yet durable. */
-    @Test
-    @KnownBug(id = "hang-9", failsWith = "a small write to a healthy shard")
-    void aShardOnADeadBackendStarvesNoOther() {
-        Scene scene = new Scene(1, new SimCluster.Shape(2, 3, 1, 1, 3, 1, 0, Duration.ofDays(1)), BROKERS);
-        scene.world.await(scene.clients.order(OBJECTS, List.of(0)));
-        scene.until("shard 0 is on objects", () -> scene.shard(0).settledOn(OBJECTS));
-        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
-        scene.call(1).await();
-        scene.cluster.node("object-log-1").kill();
-        List<Write> large = List.of(scene.history.newWrite(0, scene.clients.idIn(0), 100 << 10));
-        var stuck = scene.router.appendNumbered(ProducerId.issue(scene.app), 1, large, Duration.ofSeconds(2));
-        scene.runMillis(3000);
-        assertThat(stuck).isCompletedExceptionally();
+    private static final int LARGE_BYTES = 100 << 10;
 
-        var healthy = scene.call(1).send();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 15})
+    void shardsOnADeadBackendStarveNoOther(int healthy) {
+        Scene scene = new Scene(1, new SimCluster.Shape(healthy + 1, 3, 1, 1, 3, 1, 0, Duration.ofDays(1)), BROKERS);
+        List<Integer> stuck = IntStream.range(0, healthy).boxed().toList();
+        scene.world.await(scene.clients.order(OBJECTS, stuck));
+        scene.until("they are on objects", () -> stuck.stream().allMatch(shard -> scene.shard(shard).settledOn(OBJECTS)));
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
+        scene.call(healthy).await();
+        scene.cluster.node("object-log-1").kill();
+        var refused = stuck.stream().map(shard -> writeLarge(scene, shard)).toList();
+        scene.runMillis(3000);
+        assertThat(refused).allMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(scene.cluster.condition("writer-1").figures().get("unreleased_bytes"))
+                .isLessThan(3L * LARGE_BYTES);
+
+        var small = scene.call(healthy).send();
         scene.runMillis(20_000);
-        assertThat(healthy).as("a small write to a healthy shard").isCompleted();
+        assertThat(small).as("a small write to a healthy shard").isCompleted();
+        var large = writeLarge(scene, healthy);
+        scene.runMillis(3000);
+        assertThat(large).as("a large one").isCompleted();
+    }
+
+    private static CompletableFuture<?> writeLarge(Scene scene, int shard) {
+        List<Write> large = List.of(scene.history.newWrite(0, scene.clients.idIn(shard), LARGE_BYTES));
+        return scene.router.appendNumbered(ProducerId.issue(scene.app), 1, large, Duration.ofSeconds(2));
     }
 }

@@ -1,0 +1,138 @@
+package dev.shardlog.writer;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.log.ShardLog;
+import dev.shardlog.protocol.Entry;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Keeps the tables of producers and idempotency keys of all a writer's shards within one budget. Nothing is forgotten early
+ * for that: what would add to them is refused retryably, and a takeover waits. In sixteenths of the budget:
+ *
+ * <table>
+ * <caption>What stops when</caption>
+ * <tr><td>producers take 13, or 7 while room is kept for another writer's shards</td><td>new producers</td></tr>
+ * <tr><td>they take one more</td><td>new producers of gateways, which all stock clients share</td></tr>
+ * <tr><td>all takes 15</td><td>new keys and producers. The writer is given no more shards if another has room</td></tr>
+ * <tr><td>16</td><td>takeovers</td></tr>
+ * <tr><td>17</td><td>a pipeline's entries, but for one at a time</td></tr>
+ * </table>
+ */
+final class TableBudget {
+    private static final int PARTS = 16;
+    private static final int PRODUCER_PARTS = 13;
+    private static final int PRODUCER_PARTS_OF_AN_HEIR = 7;
+    private static final int FULL_PARTS = 15;
+
+    /** At least what a new producer or key adds while its entry is pending. */
+    private static final int NEWCOMER_BYTES = 200;
+
+    private static final int RECEIPT_BYTES = 64;
+
+    /** A shard whose producers in use take less than this never pays for packing them. */
+    private static final int SLACK_BYTES = 64 << 10;
+
+    private final OwnedShards shards;
+    private final long partBytes;
+    private long producerLimitBytes;
+    private long producerBytes;
+    private long usedBytes;
+    private long checkpointRoomBytes;
+
+    TableBudget(OwnedShards shards, long limitBytes) {
+        this.shards = shards;
+        this.partBytes = limitBytes / PARTS;
+        this.producerLimitBytes = PRODUCER_PARTS * partBytes;
+    }
+
+    /** Call it once a tick. In between, the counts only grow. */
+    void recount(ClusterState state) {
+        List<Member> writers = state.members(Role.WRITER).stream()
+                .filter(writer -> !state.hasLeft(writer.name()) && !state.isLeaving(writer.name()))
+                .toList();
+        // Once a writer is down, the room that was kept for its shards is in use.
+        boolean mayInherit = writers.size() > 1
+                && writers.stream().allMatch(Member::up)
+                && shards.all().size() < state.shards().size();
+        producerLimitBytes = (mayInherit ? PRODUCER_PARTS_OF_AN_HEIR : PRODUCER_PARTS) * partBytes;
+        producerBytes = 0;
+        usedBytes = 0;
+        for (OwnedShard shard : shards.all()) {
+            ShardLog log = shard.log();
+            if (log != null) {
+                log.pack(Math.min(SLACK_BYTES, partBytes / 2 / shards.all().size()));
+            }
+            producerBytes += log == null ? 0 : log.producerBytes();
+            usedBytes += log == null ? shard.claimedBytes : log.tableBytes();
+        }
+        checkpointRoomBytes = partBytes / 4;
+    }
+
+    /** Whether a new entry may be logged. The cluster's own always may, since a deletion waits for them. */
+    boolean admits(Entry entry, boolean isProducerKnown) {
+        boolean isKey = entry.producer().isKey();
+        boolean fits;
+        if (isProducerKnown) {
+            fits = entry.window() <= 1 || usedBytes < (PARTS + 1) * partBytes;
+        } else {
+            // A gateway's sequences are times.
+            long reserveBytes = entry.sequence() >= entry.producer().issuedMicros() ? partBytes : 0;
+            fits = !isFull() && (isKey || producerBytes < producerLimitBytes + reserveBytes);
+        }
+        if (!fits && entry.writesTo(index -> true)) {
+            return false;
+        }
+        usedBytes += isProducerKnown ? RECEIPT_BYTES : NEWCOMER_BYTES;
+        producerBytes += isProducerKnown || isKey ? 0 : NEWCOMER_BYTES;
+        return true;
+    }
+
+    /** Shards under an even load are all due at once, and their checkpoints together are as large as their tables. */
+    boolean admitsCheckpoint(int bytes) {
+        boolean fits = checkpointRoomBytes > 0;
+        checkpointRoomBytes -= fits ? bytes : 0;
+        return fits;
+    }
+
+    /** Counts so much for a shard's takeover, in place of its last claim; or throws a transient {@link Failure}. */
+    void claim(OwnedShard shard, long bytes) {
+        release(shard);
+        shard.wantedBytes = bytes;
+        if (usedBytes >= PARTS * partBytes) {
+            throw new Failure(
+                    Failure.Kind.OVERLOADED,
+                    "memory for its producers and idempotency keys: add a writer, or give this one a larger heap");
+        }
+        shard.claimedBytes = bytes;
+        usedBytes += bytes;
+    }
+
+    void release(OwnedShard shard) {
+        usedBytes -= shard.log() == null ? shard.claimedBytes : 0;
+        shard.claimedBytes = 0;
+    }
+
+    private boolean isFull() {
+        return usedBytes >= FULL_PARTS * partBytes;
+    }
+
+    /** Adds its figures, and returns its problems. */
+    List<String> report(Map<String, Long> figures) {
+        figures.put("producer_table_bytes", usedBytes);
+        List<String> problems = new ArrayList<>();
+        if (isFull()) {
+            figures.put(Condition.TABLES_FULL, 1L);
+        }
+        if (isFull() || producerBytes >= producerLimitBytes) {
+            problems.add("it refuses new producers" + (isFull() ? " and idempotency keys" : "")
+                    + ", since those that it remembers fill their share of its heap: add a writer, or give it a larger heap");
+        }
+        return problems;
+    }
+}
