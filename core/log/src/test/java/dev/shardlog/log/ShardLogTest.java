@@ -46,7 +46,8 @@ class ShardLogTest implements ShardLog.Owner, Backend {
 
     private ShardLog takeOver() {
         chain = chain.nextEpoch();
-        Takeover.Inheritance found = world.await(new Takeover(node, chain, reader, tuning, nowMicros(), bytes -> {}).run());
+        Takeover.Inheritance found =
+                world.await(new Takeover(node, chain, reader, tuning, nowMicros(), bytes -> {}).run());
         log = new ShardLog(node, reader, tuning, this, 0, chain.epoch(), found, HERE, null);
         link();
         return log;

@@ -69,7 +69,8 @@ final class SegmentPolicy {
         this.metadata = metadata;
         this.backends = backends;
         this.tuning = tuning;
-        this.pacer = new CheckpointPacer(loop, tuning.unreleasedBytes() / CHECKPOINT_PARTS, tuning.tableBytes() / TABLE_PARTS);
+        this.pacer = new CheckpointPacer(
+                loop, tuning.unreleasedBytes() / CHECKPOINT_PARTS, tuning.tableBytes() / TABLE_PARTS);
     }
 
     /**
@@ -132,7 +133,9 @@ final class SegmentPolicy {
         }
         Optional<Destination> wanted = destination(metadata.state().shard(log.shard()));
         // A shard whose own checkpoint is stuck may be what fills the room, and only its cut can free that.
-        if (wanted.isEmpty() || (log.unconfirmedOpening() == null && !pacer.hasRoomOn(wanted.get().backend()))) {
+        if (wanted.isEmpty()
+                || (log.unconfirmedOpening() == null
+                        && !pacer.hasRoomOn(wanted.get().backend()))) {
             return;
         }
         if (!wanted.get().equals(Destination.of(log.segment()))

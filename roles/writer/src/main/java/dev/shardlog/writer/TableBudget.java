@@ -130,8 +130,9 @@ final class TableBudget {
             figures.put(Condition.TABLES_FULL, 1L);
         }
         if (isFull() || producerBytes >= producerLimitBytes) {
-            problems.add("it refuses new producers" + (isFull() ? " and idempotency keys" : "")
-                    + ", since those that it remembers fill their share of its heap: add a writer, or give it a larger heap");
+            problems.add(
+                    "it refuses new producers" + (isFull() ? " and idempotency keys" : "")
+                            + ", since those that it remembers fill their share of its heap: add a writer, or give it a larger heap");
         }
         return problems;
     }

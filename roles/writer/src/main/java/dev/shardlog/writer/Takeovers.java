@@ -100,7 +100,14 @@ final class Takeovers {
                 Done.now()
                         .thenCompose(begun -> {
                             claim(owned, owned.wantedBytes);
-                            return new Takeover(loop, chain, chains, tuning, metadata.nowMicros(), bytes -> claim(owned, bytes)).run();
+                            return new Takeover(
+                                            loop,
+                                            chain,
+                                            chains,
+                                            tuning,
+                                            metadata.nowMicros(),
+                                            bytes -> claim(owned, bytes))
+                                    .run();
                         })
                         .thenCompose(found -> wasInDoubt || Losses.isTailInDoubt(metadata.state(), owned.number)
                                 ? sightings
@@ -151,8 +158,8 @@ final class Takeovers {
             loop.schedule(PAUSE, () -> resume(owned, found));
             return;
         }
-        ShardLog log = new ShardLog(
-                loop, chains, tuning, events, owned.number, owned.epoch, found, first.get(), announcement);
+        ShardLog log =
+                new ShardLog(loop, chains, tuning, events, owned.number, owned.epoch, found, first.get(), announcement);
         policy.pacer().count(log);
         owned.start(log);
         owned.observe(metadata.state());

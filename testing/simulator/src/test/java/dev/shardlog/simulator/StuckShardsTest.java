@@ -24,7 +24,9 @@ class StuckShardsTest {
         Scene scene = new Scene(1, new SimCluster.Shape(healthy + 1, 3, 1, 1, 3, 1, 0, Duration.ofDays(1)), BROKERS);
         List<Integer> stuck = IntStream.range(0, healthy).boxed().toList();
         scene.world.await(scene.clients.order(OBJECTS, stuck));
-        scene.until("they are on objects", () -> stuck.stream().allMatch(shard -> scene.shard(shard).settledOn(OBJECTS)));
+        scene.until(
+                "they are on objects",
+                () -> stuck.stream().allMatch(shard -> scene.shard(shard).settledOn(OBJECTS)));
         scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
         scene.call(healthy).await();
         scene.cluster.node("object-log-1").kill();

@@ -21,7 +21,8 @@ class WriterMemoryTest {
     private static final long BUDGET_BYTES = 40 << 10;
     private static final List<String> WRITERS = List.of("writer-1", "writer-2", "writer-3");
 
-    private final Scene scene = new Scene(1, new SimCluster.Shape(SHARDS, 1, 1, 3, 3, 1, 0, Duration.ofDays(1)), BROKERS);
+    private final Scene scene =
+            new Scene(1, new SimCluster.Shape(SHARDS, 1, 1, 3, 3, 1, 0, Duration.ofDays(1)), BROKERS);
     private final Map<Scene.Call, Ack> jobs = new LinkedHashMap<>();
 
     WriterMemoryTest() {
@@ -64,14 +65,17 @@ class WriterMemoryTest {
 
         scene.cluster.add(Role.WRITER);
 
-        scene.until("every shard is open", () -> scene.cluster.state().shards().stream().allMatch(Shard::isOpen));
+        scene.until(
+                "every shard is open",
+                () -> scene.cluster.state().shards().stream().allMatch(Shard::isOpen));
         assertEveryJobIsRemembered();
     }
 
     private void assertEveryJobIsRemembered() {
         Map<Scene.Call, CompletableFuture<Ack>> resent = new LinkedHashMap<>();
         jobs.keySet().forEach(call -> resent.put(call, call.send()));
-        jobs.forEach((call, ack) -> assertThat(scene.world.await(resent.get(call))).isEqualTo(ack));
+        jobs.forEach(
+                (call, ack) -> assertThat(scene.world.await(resent.get(call))).isEqualTo(ack));
     }
 
     private Condition condition(String writer) {
