@@ -50,6 +50,9 @@ public final class Router {
 
     private static final int MESSAGE_BYTES = 1 << 20;
 
+    /** Timeouts allow for a link of 1 Mbit/s, since a resend of what is still being sent only fills it further. */
+    private static final long SENDING_NS_PER_BYTE = 8000;
+
     /** One message. Its entries share a writer, a timeout and a version of the aliases. */
     private final class Call {
         final Address writer;
@@ -87,7 +90,7 @@ public final class Router {
                     detours.call(
                             writer,
                             new Append(entries.array(), attempts.getFirst().aliases(), settled),
-                            timeout.multipliedBy(LONGEST_TIMEOUTS),
+                            timeout.multipliedBy(LONGEST_TIMEOUTS).plusNanos(SENDING_NS_PER_BYTE * window.unansweredBytes()),
                             this::hear),
                     answers -> {
                         hear(answers);
@@ -98,7 +101,8 @@ public final class Router {
 
         /** While the writer works through what was sent before, this is only queued, and a resend would lengthen the queue. */
         void timeOut() {
-            long leftNs = timeout.toNanos() - (loop.nowNs() - window.movedUpNs(sentNs));
+            Call oldest = calls.stream().filter(call -> call.writer.equals(writer)).findFirst().orElse(this);
+            long leftNs = timeout.toNanos() + SENDING_NS_PER_BYTE * oldest.bytes - (loop.nowNs() - window.movedUpNs(sentNs));
             if (leftNs > 0) {
                 timer = loop.schedule(Duration.ofNanos(leftNs), this::timeOut);
             } else {

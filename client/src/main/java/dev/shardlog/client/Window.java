@@ -48,6 +48,10 @@ final class Window {
         return unansweredBytes < BYTES || share.unansweredBytes * shares.length < RESERVE_BYTES;
     }
 
+    long unansweredBytes() {
+        return unansweredBytes;
+    }
+
     void take(ShardQueue.Attempt attempt) {
         count(attempt, attempt.shipment().bytes());
     }

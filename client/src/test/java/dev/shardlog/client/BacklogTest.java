@@ -24,7 +24,6 @@ class BacklogTest {
     private static final int SHARDS = 64;
     private static final int CALLS = 2000;
     private static final int WRITES_PER_CALL = 50;
-    private static final long NS_PER_BYTE = 100;
     private static final String DOC = "{\"a\":\"" + "x".repeat(1000) + "\"}";
 
     private final World world = new World(1);
@@ -41,6 +40,7 @@ class BacklogTest {
             .<List<String>>mapToObj(shard -> new ArrayList<>())
             .toList();
     private final Map<List<Long>, Long> positions = new HashMap<>();
+    private long nsPerByte = 100;
     private long busyUntilNs = world.nowNs();
 
     @Test
@@ -66,7 +66,20 @@ class BacklogTest {
         assertThat(positions.size()).as("entries").isLessThan(writes / 20);
     }
 
-    /** Takes 10 MB a second, resends included. */
+    @Test
+    void whatANarrowLinkIsStillCarryingIsNotSentAgain() {
+        nsPerByte = 5000;
+        writer.network().serve(Append.class, this::logInTurn);
+        CompletableFuture<List<Ack>> acks = producer.append(IntStream.range(0, 8000)
+                .mapToObj(write -> Write.upsert("items", "id-" + write, DOC))
+                .toList());
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(acks).isCompleted();
+        assertThat(producer.attempts()).isEqualTo(8000);
+    }
+
+    /** Takes the bytes at a steady rate, resends included. */
     private CompletableFuture<Append.Answers> logInTurn(Append append) {
         List<Entry> entries = Entry.split(append.entries(), 0, append.entries().length);
         long[] fields = new long[entries.size() * Append.Answers.FIELDS];
@@ -80,7 +93,7 @@ class BacklogTest {
             });
             Append.Answers.put(fields, place, place, Append.Verdict.LOGGED, position, 0);
         }
-        busyUntilNs = Math.max(busyUntilNs, world.nowNs()) + NS_PER_BYTE * append.entries().length;
+        busyUntilNs = Math.max(busyUntilNs, world.nowNs()) + nsPerByte * append.entries().length;
         return writer.sleep(Duration.ofNanos(busyUntilNs - world.nowNs()))
                 .thenApply(done -> new Append.Answers(fields));
     }

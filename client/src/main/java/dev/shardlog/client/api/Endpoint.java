@@ -1,5 +1,6 @@
 package dev.shardlog.client.api;
 
+import dev.shardlog.runtime.Done;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.host.Tls;
@@ -45,10 +46,15 @@ final class Endpoint {
     private final String base;
 
     private final String authorization;
+    private final Turns turns = new Turns();
+    private final Set<CompletableFuture<?>> unsent = ConcurrentHashMap.newKeySet();
     private final Set<CompletableFuture<?>> unanswered = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean probing = new AtomicBoolean();
     private final AtomicBoolean watching = new AtomicBoolean();
     private volatile long heardNs = System.nanoTime();
+    /** When it last answered anything, a probe included. */
+    private volatile long aliveNs = heardNs;
+
     private volatile long probedNs = heardNs - PROBE_GAP_NS;
     private volatile long lateProbeNs = LEAST_LATE_PROBE_NS;
     private volatile boolean suspects;
@@ -102,9 +108,40 @@ final class Endpoint {
     /**
      * Fails with {@code RETRYABLE} if the request cannot have arrived, and otherwise with {@code UNKNOWN}. A request with
      * no other node left to try is a {@code lastResort}, and waits out its timeout even if this one seems hung.
+     *
+     * @param polls whether it waits at the node for news. It then needs no turn
+     * @param wanted false once it need not be sent
      */
     @SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
-    CompletableFuture<HttpResponse<byte[]>> send(HttpRequest request, Duration timeout, boolean lastResort) {
+    CompletableFuture<HttpResponse<byte[]>> send(
+            HttpRequest request, Duration timeout, boolean lastResort, boolean polls, BooleanSupplier wanted) {
+        long startNs = System.nanoTime();
+        CompletableFuture<Done> turn = new CompletableFuture<>();
+        if (polls) {
+            turn.complete(Done.DONE);
+        } else {
+            turns.await(turn);
+        }
+        if (!turn.isDone()) {
+            var _ = turn.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            if (!lastResort) {
+                unsent.add(turn);
+            }
+            watch();
+        }
+        return turn.handle((given, late) -> {
+                    unsent.remove(turn);
+                    if (late != null || !wanted.getAsBoolean()) {
+                        throw Failure.retryable(base + " has not answered the requests before this one");
+                    }
+                    return timeout.minusNanos(System.nanoTime() - startNs);
+                })
+                .thenCompose(left -> exchange(request, left, lastResort))
+                .whenComplete((response, error) -> turns.end(turn));
+    }
+
+    @SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
+    private CompletableFuture<HttpResponse<byte[]>> exchange(HttpRequest request, Duration timeout, boolean lastResort) {
         CompletableFuture<HttpResponse<byte[]>> exchange =
                 http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
         // The request's own timeout would stop counting once the headers are in.
@@ -118,6 +155,7 @@ final class Endpoint {
             unanswered.remove(answer);
             if (error == null) {
                 heardNs = System.nanoTime();
+                aliveNs = heardNs;
                 suspects = false;
                 return response;
             }
@@ -145,7 +183,8 @@ final class Endpoint {
             CompletableFuture.delayedExecutor(WATCH_PERIOD.toNanos(), TimeUnit.NANOSECONDS)
                     .execute(() -> {
                         watching.set(false);
-                        if (!unanswered.isEmpty()) {
+                        turns.excuse(aliveNs - WATCH_PERIOD.toNanos());
+                        if (!unanswered.isEmpty() || turns.isWaitedFor()) {
                             if (System.nanoTime() - heardNs > WATCH_PERIOD.toNanos()) {
                                 probe(PROBE_GAP_NS);
                             }
@@ -165,6 +204,7 @@ final class Endpoint {
         http.sendAsync(request("/").timeout(PROBE_TIMEOUT).build(), HttpResponse.BodyHandlers.discarding())
                 .whenComplete((response, error) -> {
                     if (error == null) {
+                        aliveNs = System.nanoTime();
                         // A distant node is late only by its own measure.
                         lateProbeNs =
                                 Math.clamp(3 * (System.nanoTime() - startedNs), LEAST_LATE_PROBE_NS, PROBE_GAP_NS);
@@ -172,6 +212,8 @@ final class Endpoint {
                     suspects = error != null && heardNs - startedNs < 0;
                     probing.set(false);
                     if (suspects) {
+                        // These go first, or they would get the turns that the others give up.
+                        unsent.forEach(turn -> turn.completeExceptionally(new TimeoutException()));
                         unanswered.forEach(answer -> answer.completeExceptionally(new TimeoutException()));
                     }
                 });

@@ -74,6 +74,10 @@ public final class HttpApi implements AutoCloseable {
             this(method, path, body, accept, timeout, repeatable, false, null);
         }
 
+        boolean polls() {
+            return timeout.compareTo(TIMEOUT) > 0;
+        }
+
         Call as(Copies order) {
             return new Call(method, path, body, accept, timeout, repeatable, hedged, order);
         }
@@ -400,13 +404,15 @@ public final class HttpApi implements AutoCloseable {
         }
         usable.addAll(suspects);
         long startNs = System.nanoTime();
-        CompletableFuture<byte[]> answer = attempt(call, usable, MAX_ANSWERED_ATTEMPTS);
+        AtomicBoolean ended = new AtomicBoolean();
+        CompletableFuture<byte[]> answer =
+                attempt(call, usable, MAX_ANSWERED_ATTEMPTS, ended).whenComplete((body, error) -> ended.set(true));
         return call.hedged() ? answer.whenComplete((body, error) -> pace.ended(System.nanoTime() - startNs)) : answer;
     }
 
     /** Tries every node that cannot be reached, but only a few that refuse, so as not to multiply an overload. */
     @SuppressWarnings("FutureReturnValueIgnored") // Each outcome reaches the result.
-    private CompletableFuture<byte[]> attempt(Call call, List<Endpoint> order, int refusalsLeft) {
+    private CompletableFuture<byte[]> attempt(Call call, List<Endpoint> order, int refusalsLeft, AtomicBoolean ended) {
         Endpoint endpoint = order.getFirst();
         List<Endpoint> rest = order.subList(1, order.size());
         HttpRequest.Builder request = endpoint.request(call.path())
@@ -421,8 +427,8 @@ public final class HttpApi implements AutoCloseable {
         CompletableFuture<Done> ownEnded = new CompletableFuture<>();
         AtomicBoolean movedOn = new AtomicBoolean();
         IntConsumer moveOn = refusals -> {
-            if (movedOn.compareAndSet(false, true)) {
-                attempt(call, rest, refusals).whenComplete((body, error) -> {
+            if (!ended.get() && movedOn.compareAndSet(false, true)) {
+                attempt(call, rest, refusals, ended).whenComplete((body, error) -> {
                     if (error == null) {
                         result.complete(body);
                     } else if (Failure.of(error).kind() == Failure.Kind.NOT_FOUND) {
@@ -438,7 +444,7 @@ public final class HttpApi implements AutoCloseable {
         long sentNs = System.nanoTime();
         int read = call.hedged() ? 1 : 0;
         endpoint.reads.addAndGet(read);
-        endpoint.send(request.build(), call.timeout(), rest.isEmpty())
+        endpoint.send(request.build(), call.timeout(), rest.isEmpty(), call.polls(), () -> !ended.get())
                 .handle((response, error) -> {
                     endpoint.reads.addAndGet(-read);
                     if (error == null && response.statusCode() / 100 == 2) {

@@ -10,7 +10,6 @@ import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.testkit.KnownBug;
 import java.lang.reflect.Method;
 import java.net.URI;
 import java.time.Duration;
@@ -284,7 +283,6 @@ class HttpApiTest {
 
     /** Each request has a connection of its own, and a client with little CPU cannot finish so many handshakes in time. */
     @Test
-    @KnownBug(id = "hang-8", failsWith = "the requests that one stalled node holds")
     void aStallDoesNotOpenAConnectionForEveryCall() throws InterruptedException {
         int bound = 256;
         Node stalled = new Node(null);
@@ -298,5 +296,36 @@ class HttpApiTest {
                     .as("whether the requests that one stalled node holds pass %d", bound)
                     .isFalse();
         }
+    }
+
+    private static List<CompletableFuture<?>> searches(HttpApi api, int count) {
+        return Stream.<CompletableFuture<?>>generate(() -> api.search("things", "{}"))
+                .limit(count)
+                .toList();
+    }
+
+    @Test
+    void slowRequestsToANodeThatAnswersHoldUpNoOthers() {
+        Node slow = new Node(null);
+        slow.answersProbes = true;
+        slow.onRequest = () -> {
+            if (slow.requests.get() == 100) {
+                slow.late.complete(GREEN);
+            }
+        };
+        try (HttpApi api = api(slow)) {
+            assertThat(searches(api, 100)).allSatisfy(search -> assertThat(search.join()).isNotNull());
+        }
+    }
+
+    @Test
+    void closingFailsTheCallsThatWaitForTheirTurn() {
+        List<CompletableFuture<?>> calls;
+        try (HttpApi api = api(new Node(null))) {
+            calls = searches(api, 5000);
+        }
+        calls.forEach(call -> assertThatThrownBy(() -> HttpApi.await(call))
+                .isInstanceOf(Failure.class)
+                .hasMessageNotContaining("before this one"));
     }
 }

@@ -1,0 +1,73 @@
+package dev.shardlog.client.api;
+
+import dev.shardlog.runtime.Done;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Bounds the requests that are under way to one node. Each takes a connection, so a stall would open one for every call, and the
+ * handshakes would then outlast their timeouts and be started again and again. Any thread may call.
+ */
+@SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
+final class Turns {
+    private static final int AT_ONCE = 64;
+
+    private final SequencedSet<CompletableFuture<Done>> waiting = new LinkedHashSet<>();
+    private final SequencedMap<CompletableFuture<Done>, Long> runningSinceNs = new LinkedHashMap<>();
+
+    /** One thread at a time gives turns, so requests that end at once do not recurse. */
+    private boolean giving;
+
+    /** Completes {@code turn} when its request may be sent. */
+    void await(CompletableFuture<Done> turn) {
+        synchronized (this) {
+            waiting.add(turn);
+        }
+        give();
+    }
+
+    /** Its request has ended, or will not be sent. */
+    void end(CompletableFuture<Done> turn) {
+        synchronized (this) {
+            waiting.remove(turn);
+            runningSinceNs.remove(turn);
+        }
+        give();
+    }
+
+    /** The node answers, so requests that began before this time are slow for reasons of their own, and must hold up no others. */
+    void excuse(long beforeNs) {
+        synchronized (this) {
+            runningSinceNs.values().removeIf(sinceNs -> sinceNs - beforeNs < 0);
+        }
+        give();
+    }
+
+    synchronized boolean isWaitedFor() {
+        return !waiting.isEmpty();
+    }
+
+    private void give() {
+        synchronized (this) {
+            if (giving) {
+                return;
+            }
+            giving = true;
+        }
+        while (true) {
+            CompletableFuture<Done> next;
+            synchronized (this) {
+                if (waiting.isEmpty() || runningSinceNs.size() >= AT_ONCE) {
+                    giving = false;
+                    return;
+                }
+                next = waiting.removeFirst();
+                runningSinceNs.put(next, System.nanoTime());
+            }
+            next.complete(Done.DONE);
+        }
+    }
+}
