@@ -1,6 +1,8 @@
 package dev.shardlog.query;
 
-import dev.shardlog.cluster.ClusterState;
+import java.util.stream.IntStream;
+import java.util.function.Function;
+import dev.shardlog.cluster.Layout;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Limits;
@@ -41,25 +43,41 @@ final class OutcomeFinder {
     CompletableFuture<List<Outcome>> find(List<Ack> acks, Duration patience, boolean withSources) {
         Outcome[] outcomes = new Outcome[acks.size()];
         Arrays.fill(outcomes, Outcome.FORGOTTEN);
-        List<CompletableFuture<Done>> asked = new ArrayList<>();
-        for (Question question : questions(acks, withSources)) {
-            asked.add(access.persist(patience, () -> replicas.any(question.replicas, again -> question.request))
-                    .thenCompose(
-                            answer -> question.take(answer, outcomes) ? Done.now() : askEach(question, outcomes, 0))
-                    .exceptionally(error -> unanswered(error, Done.DONE)));
-        }
+        CompletableFuture<Done> asked = following(
+                acks,
+                IntStream.range(0, acks.size()).boxed().toList(),
+                withSources,
+                access.loop.nowNs() + patience.toNanos(),
+                question -> replicas.any(question.replicas, again -> question.request)
+                        .thenCompose(answer -> question.take(answer, outcomes) ? Done.now() : askEach(question, outcomes, 0)));
         return access.loop
-                .within(patience, "applying", Futures.all(asked))
-                .exceptionally(error -> unanswered(error, List.of()))
+                .within(patience, "applying", asked)
+                .exceptionally(error -> unanswered(error, Done.DONE))
                 .thenApply(done -> List.of(outcomes));
     }
 
     /** Completes once some replica of each shard has applied these writes. */
     CompletableFuture<Done> awaitApplied(List<Ack> acks) {
-        return Futures.all(questions(acks, false).stream()
-                        .map(question -> replicas.any(question.replicas, again -> question.request))
+        return following(
+                acks,
+                IntStream.range(0, acks.size()).boxed().toList(),
+                false,
+                access.loop.nowNs() + ReplicaSelector.PATIENCE.toNanos(),
+                question -> replicas.any(question.replicas, again -> question.request).thenApply(answer -> Done.DONE));
+    }
+
+    /** Asks about some of the acks until a deadline, and divides them anew whenever the layout has changed. */
+    private CompletableFuture<Done> following(
+            List<Ack> acks, List<Integer> places, boolean withSources, long deadlineNs, Function<Question, CompletableFuture<Done>> ask) {
+        Layout planned = access.metadata.state().layout();
+        return Futures.all(questions(planned, acks, places, withSources).stream()
+                        .map(question -> access.persist(
+                                Duration.ofNanos(deadlineNs - access.loop.nowNs()),
+                                () -> access.metadata.state().layout().equals(planned)
+                                        ? ask.apply(question)
+                                        : following(acks, question.places, withSources, deadlineNs, ask)))
                         .toList())
-                .thenApply(answers -> Done.DONE);
+                .thenApply(all -> Done.DONE);
     }
 
     /** A replica that restarted from files past a write never saw it, but another may have, or may be about to. */
@@ -94,19 +112,18 @@ final class OutcomeFinder {
         }
     }
 
-    private List<Question> questions(List<Ack> acks, boolean withSources) {
-        ClusterState state = access.metadata.state();
+    private List<Question> questions(Layout layout, List<Ack> acks, List<Integer> open, boolean withSources) {
         Map<Integer, List<Integer>> byPartition = new TreeMap<>();
-        for (int place = 0; place < acks.size(); place++) {
+        for (int place : open) {
             byPartition
                     .computeIfAbsent(
-                            state.layout().partitionOf(acks.get(place).shard()).id(), id -> new ArrayList<>())
+                            layout.partitionOf(acks.get(place).shard()).id(), id -> new ArrayList<>())
                     .add(place);
         }
         Map<List<String>, Question> questions = new LinkedHashMap<>();
         byPartition.forEach((id, places) -> {
             Question question = questions.computeIfAbsent(
-                    state.layout().replicasOf(acks.get(places.getFirst()).shard()),
+                    layout.replicasOf(acks.get(places.getFirst()).shard()),
                     names -> new Question(
                             names, new IndexerMessages.GetOutcomes(new ArrayList<>(), false, 0), new ArrayList<>()));
             question.places.addAll(places);

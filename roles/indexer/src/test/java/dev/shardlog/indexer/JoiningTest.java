@@ -1,5 +1,7 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.documents.writes.Outcome;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,11 +25,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class JoiningTest {
-    private static void buildOnePartition(Rig rig) {
+    private static void buildOnePartition(Rig rig, List<String> replicas) {
         Layout resized = rig.state.layout().resizedTo(1);
         Partition whole = resized.next().getFirst();
         rig.commit(new LayoutCommand.Rearrange(resized.withNext(
-                List.of(new Partition(whole.id(), whole.shards(), List.of("indexer-1", "indexer-2"))))));
+                List.of(new Partition(whole.id(), whole.shards(), replicas)))));
         rig.world.runUntil(Duration.ofMinutes(2), "a snapshot", () -> Snapshot.of(rig.state, whole) != null);
         rig.awaitReady();
     }
@@ -40,7 +42,7 @@ final class JoiningTest {
         }
         rig.refresh("shop");
         rig.awaitCleanup();
-        buildOnePartition(rig);
+        buildOnePartition(rig, List.of("indexer-1", "indexer-2"));
         assertThat(rig.count("shop", "{\"match_all\":{}}")).isEqualTo(100);
 
         rig.confirmedEarlier.add("gateway");
@@ -102,6 +104,25 @@ final class JoiningTest {
         assertThat(Duration.ofNanos(rig.world.nowNs() - leftNs)).isLessThan(Duration.ofSeconds(silent ? 11 : 2));
     }
 
+    @Test
+    void soDoesTheQuestionWhatAWriteDid() {
+        Rig rig = new Rig(1, 4, 2, 1, 2).startAll();
+        List<Write> writes = IntStream.range(0, 20).mapToObj(id -> Write.upsert("shop", "p" + id, "{}")).toList();
+        rig.appendAll(writes);
+        rig.refresh("shop");
+        rig.awaitCleanup();
+        buildOnePartition(rig, List.of("indexer-1"));
+
+        Wires.Rule questions = hold(rig, IndexerMessages.GetOutcomes.class);
+        CompletableFuture<List<Outcome>> outcomes = rig.client.documents().outcomes(rig.appendAll(writes));
+        rig.world.runUntil(Duration.ofSeconds(5), "both questions", () -> questions.hits() == 2);
+        rig.commit(new LayoutCommand.Rearrange(rig.state.layout().cutOver()));
+        rig.restart("indexer-2", new MemoryFolders());
+        questions.lift();
+
+        assertThat(rig.world.await(outcomes)).allMatch(Outcome::isKnown);
+    }
+
     private static Wires.Rule hold(Rig rig, Class<?> requests) {
         return rig.world.wires().hold(message -> requests.isInstance(message.request()));
     }
@@ -135,7 +156,7 @@ final class JoiningTest {
         assertThat(rig.state.values(Snapshot.PREFIX)).isEmpty();
         rig.recordsRead = 0;
 
-        buildOnePartition(rig);
+        buildOnePartition(rig, List.of("indexer-1", "indexer-2"));
 
         assertThat(rig.recordsRead > 0).isEqualTo(!parentsCanUpload);
         rig.commit(new LayoutCommand.Rearrange(rig.state.layout().cutOver()));
