@@ -17,4 +17,4 @@
 
 **Cost.** Three records of the Java client have more components, which breaks only code that constructs them.
 
-**Left.** `/metrics` still gives these lower bounds with no flag.
+**The same mistake elsewhere.** `/metrics` gave the same lower bounds as values. It now has a `_partial` series beside each, and leaves out the size of a partition that nobody has reported. The same test of health shows it.

@@ -217,6 +217,12 @@ class HealthTest {
                 .filteredOn(consumer -> !consumer.indexer())
                 .singleElement()
                 .matches(consumer -> consumer.lagPartial() && consumer.bytesPartial());
+        assertThat(served.get("/metrics").text())
+                .contains(
+                        "shardlog_rejected_writes_partial 1.0",
+                        "shardlog_consumer_lag_partial{consumer=\"store\"} 1.0",
+                        "shardlog_consumer_bytes_partial{consumer=\"store\"} 1.0")
+                .doesNotContain("shardlog_partition_documents");
     }
 
     @Test

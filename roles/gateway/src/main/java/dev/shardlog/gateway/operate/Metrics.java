@@ -100,6 +100,7 @@ public final class Metrics {
                 "Shards that answer no queries",
                 status.unsearchable().size());
         gauges.set("rejected.writes", "Acknowledged writes in the log that were not applied", status.rejectedWrites());
+        gauges.partial("rejected.writes", status.layout().isPartial());
         switching(status.switching(), gauges);
         layout(status.layout(), gauges);
         for (ConsumerView consumer : status.consumers()) {
@@ -108,6 +109,8 @@ public final class Metrics {
             gauges.set("consumer.held.bytes", "Size of the ended segments that it needs", consumer.heldBytes(), tags);
             gauges.set(
                     "consumer.overdue.bytes", "The part of those past their retention", consumer.overdueBytes(), tags);
+            gauges.partial("consumer.lag", consumer.lagPartial(), tags);
+            gauges.partial("consumer.bytes", consumer.bytesPartial(), tags);
         }
         for (NodeView node : status.nodes()) {
             String[] tags = {"node", node.name(), "role", node.role()};
@@ -146,8 +149,10 @@ public final class Metrics {
         gauges.set("replicas.pending", "Copies that are catching up or leaving", layout.pending());
         for (LayoutView.PartitionView partition : layout.partitions()) {
             String[] tags = {"partition", String.valueOf(partition.id())};
-            gauges.set("partition.documents", "Documents in a partition", partition.documents(), tags);
-            gauges.set("partition.bytes", "Size of one copy", partition.bytes(), tags);
+            if (!partition.unreported()) {
+                gauges.set("partition.documents", "Documents in a partition", partition.documents(), tags);
+                gauges.set("partition.bytes", "Size of one copy", partition.bytes(), tags);
+            }
             gauges.set("partition.replicas.ready", "Copies that are up and caught up", partition.ready(), tags);
         }
     }
@@ -187,6 +192,10 @@ public final class Metrics {
     }
 
     private record Gauges(MeterRegistry registry) {
+        void partial(String figure, boolean partial, String... tags) {
+            set(figure + ".partial", "1 while the figure is only a lower bound", partial ? 1 : 0, tags);
+        }
+
         void set(String name, String help, Number value, String... tags) {
             Gauge.builder("shardlog." + name, () -> value)
                     .description(help)
