@@ -110,6 +110,9 @@ public final class LogReader implements TailSource {
         byWriter.forEach((writer, owned) -> calls.add(confirm(writer, owned).handle((confirmed, unreachable) -> {
             if (confirmed != null) {
                 tails.putAll(confirmed);
+            } else {
+                // A bug is no silent writer, and passes on.
+                var _ = Failure.of(unreachable);
             }
             return Done.DONE;
         })));

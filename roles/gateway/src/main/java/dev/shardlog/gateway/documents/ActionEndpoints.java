@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.documents;
 
+import dev.shardlog.query.Bugs;
 import static dev.shardlog.gateway.http.Permission.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -218,7 +219,11 @@ public final class ActionEndpoints {
                                                         writer.timeToAnswer(request),
                                                         "the refresh",
                                                         documents.reveal(acks))
-                                                .handle((done, error) -> error == null))
+                                                .thenApply(done -> true)
+                                                .exceptionally(error -> {
+                                                    var _ = Bugs.contain("a refresh", error);
+                                                    return false;
+                                                }))
                                 .thenCompose(confirmed -> {
                                     DocumentJson.Context context = new DocumentJson.Context(
                                             metadata.state()
