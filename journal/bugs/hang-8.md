@@ -1,7 +1,5 @@
 # hang-8: the Java client left futures open, and did not recover its rate
 
-**The futures are fixed. The rate is open, and was not tried.**
-
 **Found by** the testers of clients, of guards and of stress, who were models.
 
 **Cause.** Calls were failed by a task on the client's loop, and a loop that has stopped drops its queue. A call that raced `close`, or came after it, stayed open. An exception from an `AckListener` stopped that loop.
@@ -12,5 +10,11 @@
 
 **Cost.** One entry in a concurrent set for each call; not measured. At `close`, callbacks run on the closing thread.
 
-**Open.** After the nodes stall for 2 s, a client with one core that reads over TLS stays far below its rate. By reading, `HttpApi` opens a connection for each waiting call, and their handshakes then outlast the timeout for connecting.
-`HttpApiTest.aStallDoesNotOpenAConnectionForEveryCall` shows that there is no bound. It does not prove that this is the whole cause.
+**The rate.** After the nodes stalled for 2 s, a client with one core that read over TLS stayed far below its rate. `HttpApi` opened a connection for each waiting call, and their handshakes outlasted the timeout for connecting.
+Now 64 requests are under way to a node and the rest wait (`Turns`). One that has been answered elsewhere meanwhile is not sent. On real processes the client is back at its 800 gets a second within 8 s.
+
+**Not chosen.** A plain bound: gets for one dead shard would take every turn. So a request stops counting after 250 ms, if its node has answered anything since.
+
+**Tests of the rate.** `HttpApiTest.aStallDoesNotOpenAConnectionForEveryCall`, and two for slow requests and `close`.
+
+**Cost of that.** One client gets at most 64 quick answers from a node in each round trip, and a burst of slow requests starts 64 at a time, every 250 to 500 ms. A related find is [hang-21](hang-21.md).
