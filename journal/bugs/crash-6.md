@@ -1,7 +1,5 @@
 # crash-6: legal requests stopped or froze a node
 
-**Open in part.**
-
 **Found by** the testers of stress and search, which are models.
 
 **Cause.** Requests were charged their bytes, and these took far more.
@@ -13,12 +11,13 @@
 | `pretty` | An answer that would pass 16 MiB goes without the layout |
 | A body that is read as a tree, on any route | At most 1,250,000 tokens |
 | A list of indexes | At most 4,096 names and 128 patterns, tried in one pass |
+| Many lists in one `_msearch` or `POST /_aliases`, found by a tester of the first fix | One `PatternBudget` for the request: 4,096 patterns, tried on names 2 million times. That holds for a single list too |
+| Actions on aliases | Each read all names anew; now that is done once. At most 250,000 pairs of an index and an alias |
+| The `aliases` of `PUT /INDEX`, whose tree was held while the request waited | Parsed at once, and at most 10,000 |
 | The windows of each `LuceneClause` | They are bits, a 32nd of a list, and count toward the search's memory |
 
-**Tests.** `LargeJsonTest`, `ActionsTest.bulksOfManySmallActionsTakeTurnsAtTheMemory`, `SearchMemoryTest.aListOfPatternsHasALimit`, and `GeneratedSearchTest.theWindowsOfManyClausesOfIdsCountAgainstTheMemory`.
+**Tests.** `LargeJsonTest`, `ActionsTest.bulksOfManySmallActionsTakeTurnsAtTheMemory`, `SearchMemoryTest.aListOfPatternsHasALimit` and `aChangeOfAliasesHasALimitOnAllItsPatterns`, `NameChangesTest.theListsOfOneRequestShareALimitOnPatterns` and `aChangeOfAliasesHasALimitOnItsPairs`, and `GeneratedSearchTest.theWindowsOfManyClausesOfIdsCountAgainstTheMemory`.
 
-**Cost.** Many large bulks at once get 429s sooner. Three new limits. Speed was not measured.
+**Cost.** Many large bulks at once get 429s sooner. Seven new limits; with 50,000 names a list may have only 40 patterns. Speed was not measured.
 
-**Left.** One tree may still take 85 MB, and only those of searches and `_rejections` are added up. 
-A tester froze a gateway with 200 lists of 128 long patterns in one `_msearch`. `Names.matches` is now far cheaper, but the limit is still for each list, and lists are resolved on the loop.
-`SearchMemoryTest.aChangeOfAliasesHasALimitOnAllItsPatterns` is expected to fail.
+**Left.** One tree may still take 85 MB while it is read, and only those of searches and `_rejections` are added up. Lists are still resolved on the loop, so with tens of thousands of names each costs it some tens of milliseconds.

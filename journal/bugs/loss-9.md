@@ -16,4 +16,8 @@ And reserving anew after each lost commit, by which concurrent requests would ke
 **Tests.** In `NameChangesTest`: `anAliasDoesNotTakeANameWhoseWritesNoIndexerHasRead`, `norOneWhoseFirstWriteIsNotDurableYet` and `aFirstWriteThatRacesAnAliasIsFoundUnderItsName` fail without the fix.
 
 **Cost,** not measured. A new alias takes one more commit, fence and wait, and makes each Java producer resend once more. It cannot be made while a shard has no writer, or its replicas are all 10 s behind.
-If its node dies, writes to that name wait for about 11 s. Swaps of an alias that exists are unchanged. Of new aliases that were requested 100 at a time, a tester saw a sixth get 503, since each has to win the names' turn twice. The metadata has a new kind of key.
+If its node dies, writes to that name wait for about 11 s. Swaps of an alias that exists are unchanged. The metadata has a new kind of key.
+
+**What the fix broke.** Of new aliases that were requested 100 at a time, a tester saw a sixth get 503. Each has to win the names' turn twice, which took eight times the commits; a gateway now queues its own (`NameTurns`).
+That was half the cause. Every change of aliases overtook every other that had taken over 2 s, and now only one of the same alias does.
+`NameChangesTest.theyDoNotSpoilEachOthersCommits`, `oneThatIsSlowIsNotOvertakenByAnotherAlias`, and `LateRequestsTest.alsoToOnesThatFindNoSuchAlias` for what must still be overtaken.

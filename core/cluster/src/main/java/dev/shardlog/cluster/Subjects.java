@@ -23,6 +23,10 @@ public record Subjects(List<String> overtakes, List<String> yieldsTo) {
 
     /** Names of one kind share a fixed number of subjects, which at worst costs a resend. */
     public static String named(String kind, String name) {
-        return kind + Math.floorMod(name.hashCode(), PER_KIND);
+        return named(kind, name, PER_KIND);
+    }
+
+    public static String named(String kind, String name, int ofKind) {
+        return kind + Math.floorMod(name.hashCode(), ofKind);
     }
 }

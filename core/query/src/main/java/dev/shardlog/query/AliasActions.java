@@ -1,5 +1,7 @@
 package dev.shardlog.query;
 
+import java.util.LinkedHashSet;
+import dev.shardlog.documents.mapping.PatternBudget;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
@@ -21,11 +23,17 @@ import tools.jackson.databind.JsonNode;
 final class AliasActions {
     private static final int MAX_ACTIONS = 1000;
 
+    /** More than fit in one command, if each changes something. */
+    private static final int MAX_PAIRS = 250_000;
+
     private final NameChange change;
     private final ClusterState before;
-    private final List<String> removedIndexes = new ArrayList<>();
+    private final Set<String> removedIndexes = new LinkedHashSet<>();
     private final List<Runnable> steps = new ArrayList<>();
     private final List<String> namedAliases = new ArrayList<>();
+    private final PatternBudget budget = new PatternBudget();
+    private @Nullable List<String> allIndexes;
+    private long pairs;
 
     private AliasActions(NameChange change) {
         this.change = change;
@@ -94,6 +102,7 @@ final class AliasActions {
 
     private void add(List<String> indexes, List<String> aliases, JsonNode options) {
         for (String index : indexes(indexes)) {
+            countPairs(aliases.size());
             Names.Target target = AliasJson.target(index, options);
             aliases.forEach(alias -> steps.add(() -> change.addAlias(alias, target)));
         }
@@ -102,17 +111,23 @@ final class AliasActions {
     private void remove(List<String> indexes, List<String> patterns, @Nullable Boolean mustExist) {
         namedAliases.addAll(patterns);
         boolean required = Boolean.TRUE.equals(mustExist);
-        Map<String, ? extends JsonNode> aliasesByIndex = AliasJson.render(before, List.of("*"));
-        for (String index : indexes(indexes)) {
-            // With must_exist set to false, OpenSearch takes even a pattern for a plain name.
-            List<String> aliases = Boolean.FALSE.equals(mustExist)
+        // With must_exist set to false, OpenSearch takes even a pattern for a plain name.
+        boolean literal = Boolean.FALSE.equals(mustExist);
+        boolean plain = literal || patterns.stream().noneMatch(part -> part.contains("*") || part.startsWith("-") || part.equals("_all"));
+        Set<String> named = indexes(indexes);
+        if (!plain) {
+            budget.spend(patterns.size(), named.stream().mapToLong(index -> 1 + change.aliasesBefore(index).size()).sum());
+        }
+        for (String index : named) {
+            Set<String> present = change.aliasesBefore(index);
+            List<String> aliases = literal
                     ? patterns
-                    : Stream.ofNullable(aliasesByIndex.get(index))
-                            .flatMap(ofIndex -> ofIndex.propertyNames().stream())
-                            .filter(alias -> isSelected(alias, patterns))
-                            .toList();
+                    : plain
+                            ? patterns.stream().filter(present::contains).distinct().toList()
+                            : present.stream().filter(alias -> isSelected(alias, patterns)).toList();
+            countPairs(plain ? patterns.size() : aliases.size());
             for (String pattern : required ? patterns : List.<String>of()) {
-                if (aliases.stream().noneMatch(alias -> Names.matches(pattern, alias))) {
+                if (plain ? !present.contains(pattern) : aliases.stream().noneMatch(alias -> Names.matches(pattern, alias))) {
                     throw missing(List.of(pattern));
                 }
             }
@@ -123,6 +138,13 @@ final class AliasActions {
                     }
                 });
             }
+        }
+    }
+
+    private void countPairs(int more) {
+        pairs += more;
+        if (pairs > MAX_PAIRS) {
+            throw Failure.invalid("a request may name at most " + MAX_PAIRS + " pairs of an index and an alias");
         }
     }
 
@@ -165,13 +187,21 @@ final class AliasActions {
         if (Names.isAlias(before, part)) {
             throw Failure.invalid("[" + part + "] is an alias; name its indexes instead");
         }
-        List<String> found = (part.contains("*") ? Names.all(before).stream() : Stream.of(part))
-                .filter(name -> Names.matches(part, name) && Names.isIndex(before, name))
-                .toList();
+        List<String> found = part.contains("*")
+                ? matching(part)
+                : Stream.of(part).filter(name -> Names.isIndex(before, name)).toList();
         if (found.isEmpty()) {
             throw Names.noSuchIndex(part);
         }
         return found;
+    }
+
+    private List<String> matching(String pattern) {
+        if (allIndexes == null) {
+            allIndexes = Names.all(before).stream().filter(name -> Names.isIndex(before, name)).toList();
+        }
+        budget.spend(1, allIndexes.size());
+        return allIndexes.stream().filter(name -> Names.matches(pattern, name)).toList();
     }
 
     private void finish() {

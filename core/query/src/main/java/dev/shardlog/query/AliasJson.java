@@ -1,5 +1,8 @@
 package dev.shardlog.query;
 
+import dev.shardlog.runtime.Failure;
+import java.util.LinkedHashMap;
+import java.util.Set;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
@@ -13,12 +16,21 @@ import tools.jackson.databind.node.ObjectNode;
 final class AliasJson {
     static final String WRITABLE = "is_write_index";
 
+    private static final int MOST_OF_NEW_INDEX = 10_000;
+
     private AliasJson() {}
 
-    /** The options of one alias, in {@code PUT /INDEX} or {@code PUT /INDEX/_alias/NAME}. */
-    static Names.Target parseOptions(String index, JsonNode options) {
-        Json.allow("alias", options, WRITABLE);
-        return target(index, options);
+    /** The {@code aliases} of {@code PUT /INDEX}, by name. */
+    static Map<String, Names.Target> parseAll(String index, JsonNode aliases) {
+        if (aliases.size() > MOST_OF_NEW_INDEX) {
+            throw Failure.invalid("an index may be created with at most " + MOST_OF_NEW_INDEX + " aliases");
+        }
+        Map<String, Names.Target> targets = new LinkedHashMap<>();
+        Json.members("aliases", aliases).forEach(alias -> {
+            Json.allow("alias", alias.getValue(), WRITABLE);
+            targets.put(alias.getKey(), target(index, alias.getValue()));
+        });
+        return targets;
     }
 
     static Names.Target target(String index, JsonNode json) {
@@ -29,8 +41,10 @@ final class AliasJson {
     /** By index, its aliases that match a pattern, with their options. */
     static Map<String, ObjectNode> render(ClusterState state, List<String> patterns) {
         Map<String, ObjectNode> byIndex = new TreeMap<>();
-        for (String alias : Names.all(state)) {
-            if (patterns.stream().anyMatch(pattern -> Names.matches(pattern, alias))) {
+        Set<String> plain = Set.copyOf(patterns);
+        List<String> starred = patterns.stream().filter(pattern -> pattern.contains("*")).toList();
+        for (String alias : Names.allFor(state, starred)) {
+            if (plain.contains(alias) || starred.stream().anyMatch(pattern -> Names.matches(pattern, alias))) {
                 for (Names.Target target : Names.of(state, alias).targets()) {
                     ObjectNode options = byIndex.computeIfAbsent(target.index(), index -> Json.object())
                             .putObject(alias);

@@ -100,15 +100,12 @@ public final class IndexClient {
                             ? object.remove("aliases")
                             : Json.object();
                     Map<String, Field> fields = parseFields(json);
+                    Map<String, Names.Target> targets = AliasJson.parseAll(index, aliases);
                     return access.read(state -> Names.isIndex(state, index) || Names.isAlias(state, index))
                             .thenCompose(taken -> taken ? Done.now() : earlier.await(index))
                             .thenCompose(applied -> changer.changeOnceApplied(committer, change -> {
                                 change.create(access.mappings, index, fields);
-                                Json.members("aliases", aliases)
-                                        .forEach(alias -> join(
-                                                change,
-                                                alias.getKey(),
-                                                AliasJson.parseOptions(index, alias.getValue())));
+                                targets.forEach((alias, target) -> join(change, alias, target));
                             }));
                 })
                 .thenApply(done -> JsonReply.of(

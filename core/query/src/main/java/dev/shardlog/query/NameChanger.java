@@ -22,13 +22,15 @@ final class NameChanger {
     private final Access access;
     private final DocumentClient documents;
     private final DropFinisher finisher;
+    private final NameTurns turns;
     private final NameReserver reserver;
 
     NameChanger(DocumentClient documents, DropFinisher finisher) {
         this.access = documents.access;
         this.documents = documents;
         this.finisher = finisher;
-        this.reserver = new NameReserver(documents, finisher);
+        this.turns = new NameTurns(access);
+        this.reserver = new NameReserver(documents, finisher, turns);
     }
 
     /**
@@ -68,21 +70,26 @@ final class NameChanger {
         NameChange first = planned(plan, state);
         Set<String> free = first.freeNames();
         if (free.isEmpty()) {
-            return commit(by, first);
+            return commitInTurn(by, plan, free);
         }
         // What would be refused anyway holds up no write.
         var _ = first.command(new ProducerId(0, 0));
         return reserver.whileReserved(
-                state,
                 free,
-                reservation -> access.persist(() -> access.metadata.sync().thenCompose(settled -> {
-                    NameChange change = planned(plan, settled);
-                    if (!free.containsAll(change.freeNames())) {
-                        return attempt(by, plan, settled);
-                    }
-                    change.use(reservation);
-                    return commit(by, change);
-                })));
+                reservation -> access.persist(() -> access.metadata.sync().thenCompose(settled ->
+                        free.containsAll(planned(plan, settled).freeNames())
+                                ? commitInTurn(by, plan.andThen(change -> change.use(reservation)), free)
+                                : attempt(by, plan, settled))));
+    }
+
+    private CompletableFuture<Commit> commitInTurn(IndexClient.Committer by, Consumer<NameChange> plan, Set<String> reserved) {
+        return turns.take(latest -> {
+            NameChange change = planned(plan, latest);
+            if (!reserved.containsAll(change.freeNames())) {
+                throw Failure.retryable("an alias that the change names has just been removed");
+            }
+            return commit(by, change);
+        });
     }
 
     private CompletableFuture<Commit> commit(IndexClient.Committer by, NameChange change) {

@@ -1,6 +1,5 @@
 package dev.shardlog.query;
 
-import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Reservations;
 import dev.shardlog.documents.mapping.Reservations.Reservation;
 import dev.shardlog.runtime.Failure;
@@ -20,9 +19,11 @@ final class NameReserver {
     private final Access access;
     private final DocumentClient documents;
     private final DropFinisher finisher;
+    private final NameTurns turns;
     private final Map<Reservation, Long> firstSeenNs = new HashMap<>();
 
-    NameReserver(DocumentClient documents, DropFinisher finisher) {
+    NameReserver(DocumentClient documents, DropFinisher finisher, NameTurns turns) {
+        this.turns = turns;
         this.access = documents.access;
         this.documents = documents;
         this.finisher = finisher;
@@ -31,11 +32,10 @@ final class NameReserver {
 
     /** Runs a step while these names take no writes, and once every earlier write to them has made its index. */
     <T> CompletableFuture<T> whileReserved(
-            ClusterState state, Set<String> names, Function<Reservation, CompletableFuture<T>> step) {
+            Set<String> names, Function<Reservation, CompletableFuture<T>> step) {
         String key = Reservations.RESERVED
                 + HexFormat.of().toHexDigits(access.loop.random().nextLong());
-        return access.metadata
-                .commit(Reservations.reserve(state, key, names))
+        return turns.take(state -> access.metadata.commit(Reservations.reserve(state, key, names)))
                 .exceptionally(Access::retryConflict)
                 .thenCompose(reserved -> {
                     Reservation reservation = new Reservation(key, reserved.versionOf(key));

@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.documents.mapping.Names;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -65,6 +66,11 @@ public final class Searching {
     /** What this node's searches and gets share. */
     public SearchMemory memory() {
         return memory;
+    }
+
+    /** Throws if the lists of indexes of one request's searches would take long to resolve. */
+    public void checkTogether(List<String> lists) {
+        Names.checkTogether(access.metadata.state(), lists);
     }
 
     /** @param indexes a list of names, aliases and patterns */

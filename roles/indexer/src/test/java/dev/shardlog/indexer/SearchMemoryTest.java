@@ -19,7 +19,6 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -88,7 +87,6 @@ class SearchMemoryTest {
     }
 
     @Test
-    @KnownBug(id = "crash-6", failsWith = "the patterns of all its actions")
     void aChangeOfAliasesHasALimitOnAllItsPatterns() {
         rig.startAll().create("shop", "{}");
         String action = "{\"add\":{\"alias\":\"all\",\"indices\":[" + joined(128, n -> "\"s*\"") + "]}}";

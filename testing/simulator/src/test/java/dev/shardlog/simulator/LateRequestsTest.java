@@ -402,6 +402,19 @@ final class LateRequestsTest {
         assertThat(world.await(send(SLOW, order, headers, false)).status()).isEqualTo(503);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            PUT /blue/_alias/shop | DELETE /bl*/_alias/shop
+            PUT /blue/_alias/shop | DELETE /*/_alias/sh*
+            PUT /bl*/_alias/shop  | DELETE /blue/_alias/shop
+            """)
+    void alsoToOnesThatFindNoSuchAlias(String order, String later) {
+        doing("PUT /blue").run();
+        HttpHeaders headers = asOfNow();
+        assertThat(world.await(send(SLOW, later, asOfNow(), false)).status()).isEqualTo(404);
+        assertThat(world.await(send(SLOW, order, headers, false)).status()).isEqualTo(503);
+    }
+
     @Test
     void anAliasHoldsUpNoMappingOfAnotherName() {
         doing("PUT /blue", "PUT /logs").run();

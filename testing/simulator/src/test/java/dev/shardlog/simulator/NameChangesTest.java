@@ -1,5 +1,10 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.cluster.MetadataProtocol;
+import java.util.stream.Collectors;
+import java.util.function.IntFunction;
+import java.util.concurrent.atomic.AtomicInteger;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -228,6 +233,76 @@ class NameChangesTest {
                 .toList();
         assertThat(aliases)
                 .allSatisfy(alias -> assertThat(world.await(alias).status()).isEqualTo(200));
+    }
+
+    @Test
+    void theyDoNotSpoilEachOthersCommits() {
+        AtomicInteger commits = new AtomicInteger();
+        world.wires().drop(message -> {
+            if (message.request() instanceof MetadataProtocol.CommitCommand && !message.answer()) {
+                commits.incrementAndGet();
+            }
+            return false;
+        });
+        List<CompletableFuture<Http.Answer>> aliases = IntStream.range(0, 100)
+                .mapToObj(n -> send(GATEWAY, "PUT /blue/_alias/tenant-" + n))
+                .toList();
+
+        assertThat(aliases).allSatisfy(alias -> assertThat(world.await(alias).status()).isEqualTo(200));
+        assertThat(commits).hasValueBetween(200, 400);
+    }
+
+    @Test
+    void oneThatIsSlowIsNotOvertakenByAnotherAlias() {
+        Wires.Rule slow = world.wires().hold(message -> message.request() instanceof IndexerMessages.GetOutcomes && message.from().equals(GATEWAY));
+        world.await(write("blue", WRITES));
+        CompletableFuture<Http.Answer> first = send(GATEWAY, "PUT /blue/_alias/tenant-1");
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(world.await(send("writer-2", "PUT /blue/_alias/tenant-2")).status()).isEqualTo(200);
+        assertThat(first).isNotDone();
+        slow.lift();
+
+        assertThat(world.await(first).status()).isEqualTo(200);
+    }
+
+    private static String joined(int count, IntFunction<String> each) {
+        return IntStream.range(0, count).mapToObj(each).collect(Collectors.joining(","));
+    }
+
+    @Test
+    void manyAliasesWithLongPastsStillMoveTogether() {
+        List<String> indexes = List.of("a".repeat(250), "b".repeat(250));
+        indexes.forEach(index -> http.await("PUT /" + index, ""));
+        String aliases = "\"aliases\":[" + joined(500, n -> "\"tenant-" + n + "\"") + "]";
+        for (int swap = 0; swap < 35; swap++) {
+            http.await(
+                    "POST /_aliases",
+                    "{\"actions\":[{\"remove\":{\"index\":\"*\"," + aliases + "}},{\"add\":{\"index\":\""
+                            + indexes.get(swap % 2) + "\"," + aliases + "}}]}");
+        }
+        world.await(write("tenant-7", 1));
+        assertThat(count(indexes.getFirst())).isOne();
+    }
+
+    @Test
+    void theListsOfOneRequestShareALimitOnPatterns() {
+        String search = "{\"index\":\"" + joined(128, n -> "*" + n) + "\"}\n{}\n";
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        http.sendTo(GATEWAY, "POST /_msearch", search.repeat(200), null, answer::complete);
+
+        assertThat(world.await(answer).json().at("/error/reason").asString("")).contains("at most 4096 patterns");
+        assertThat(http.await("POST /_msearch", "{\"index\":\"b*,s*\"}\n{}\n".repeat(200)).findValuesAsString("status"))
+                .hasSize(200)
+                .containsOnly("200");
+    }
+
+    @Test
+    void aChangeOfAliasesHasALimitOnItsPairs() {
+        String action = "{\"add\":{\"index\":\"blue\",\"aliases\":[" + joined(300, n -> "\"t" + n + "\"") + "]}}";
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        http.sendTo(GATEWAY, "POST /_aliases", "{\"actions\":[" + joined(1000, n -> action) + "]}", null, answer::complete);
+
+        assertThat(world.await(answer).json().at("/error/reason").asString("")).contains("pairs of an index and an alias");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.shardlog.documents.mapping;
 
+import dev.shardlog.cluster.MetadataProtocol;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.shardlog.cluster.ClusterState;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class AliasHistory {
     /** A resend that is older than this many swaps of its alias is refused as a conflict. */
     static final int SWAPS_KEPT = 100;
+
+    /** The share of a command that the pasts of its names may take. */
+    private static final int BYTES_IN_COMMAND = MetadataProtocol.MAX_PATCH_BYTES / 2;
 
     private static final String VERSION = "aliases-version";
     private static final String FORMER = "former/";
@@ -101,17 +105,29 @@ public final class AliasHistory {
         writes.put(VERSION, Wire.encode(nextVersion(state)));
     }
 
-    /** Adds to such a command that a name's writes no longer go to {@code index}. */
+    /**
+     * Adds to such a command that a name's writes no longer go to {@code index}.
+     *
+     * @param sharers how many names the command may move. Each keeps as much of its past as fits its share
+     */
     static void moved(
-            ClusterState state, String name, @Nullable String index, boolean free, Map<String, byte[]> writes) {
+            ClusterState state, String name, @Nullable String index, boolean free, int sharers, Map<String, byte[]> writes) {
         Past past = pastOf(state, name);
         Target left =
                 new Target(index, index == null ? 0 : Names.of(state, index).generation(), nextVersion(state), free);
-        List<Target> targets = Stream.concat(Stream.of(left), past.targets().stream())
-                .limit(SWAPS_KEPT)
-                .toList();
-        writes.put(FORMER + name, Wire.encode(new Past(targets, past.targets().size() < SWAPS_KEPT)));
+        List<Target> all = Stream.concat(Stream.of(left), past.targets().stream()).toList();
+        int kept = Math.min(all.size(), SWAPS_KEPT);
+        byte[] encoded = encode(all, kept, past.complete());
+        while (kept > 1 && encoded.length > BYTES_IN_COMMAND / sharers) {
+            kept /= 2;
+            encoded = encode(all, kept, past.complete());
+        }
+        writes.put(FORMER + name, encoded);
         advance(state, writes);
+    }
+
+    private static byte[] encode(List<Target> targets, int kept, boolean complete) {
+        return Wire.encode(new Past(targets.subList(0, kept), complete && kept == targets.size()));
     }
 
     private static long nextVersion(ClusterState state) {

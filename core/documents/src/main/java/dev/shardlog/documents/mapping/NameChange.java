@@ -1,5 +1,7 @@
 package dev.shardlog.documents.mapping;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
 import static java.util.stream.Collectors.joining;
 
 import dev.shardlog.cluster.ClusterState;
@@ -29,6 +31,7 @@ public final class NameChange {
     private final List<String> removals = new ArrayList<>();
     private final Set<String> created = new TreeSet<>();
     private final Set<String> deleted = new TreeSet<>();
+    private @Nullable Map<String, Set<String>> aliasesByIndex;
 
     public NameChange(ClusterState state) {
         this.state = state;
@@ -124,18 +127,27 @@ public final class NameChange {
     }
 
     private List<String> aliasesOf(String index) {
-        return Stream.concat(
-                        Names.all(state).stream().filter(name -> Names.isAlias(state, name)), aliases.keySet().stream())
+        return Stream.concat(aliasesBefore(index).stream(), aliases.keySet().stream().filter(alias -> targets(alias).containsKey(index)))
                 .distinct()
-                .filter(alias -> hasAlias(index, alias))
                 .toList();
+    }
+
+    /** The aliases that an index had before the change. */
+    public Set<String> aliasesBefore(String index) {
+        if (aliasesByIndex == null) {
+            Map<String, Set<String>> found = new HashMap<>();
+            for (String name : Names.all(state)) {
+                Names.of(state, name).targets().forEach(target -> found.computeIfAbsent(target.index(), first -> new TreeSet<>()).add(name));
+            }
+            aliasesByIndex = found;
+        }
+        return aliasesByIndex.getOrDefault(index, Set.of());
     }
 
     private boolean hasAlias(String index, String alias) {
         return aliases.containsKey(alias)
                 ? targets(alias).containsKey(index)
-                : Names.of(state, alias).targets().stream()
-                        .anyMatch(target -> target.index().equals(index));
+                : aliasesBefore(index).contains(alias);
     }
 
     private void requireIndex(String index) {
@@ -172,7 +184,7 @@ public final class NameChange {
             }
             String former = Names.writeIndex(name, before.targets());
             if (!Objects.equals(former, Names.writeIndex(name, targets))) {
-                AliasHistory.moved(state, name, former, isFree(name), writes);
+                AliasHistory.moved(state, name, former, isFree(name), changed.size(), writes);
             } else if (ends) {
                 AliasHistory.advance(state, writes);
             }

@@ -173,7 +173,7 @@ public final class Names {
                 indexes.addAll(behind(state, part));
             }
         }
-        for (String name : patterns.isEmpty() ? List.<String>of() : all(state)) {
+        for (String name : patterns.isEmpty() ? List.<String>of() : allFor(state, patterns)) {
             if (patterns.stream().anyMatch(pattern -> matches(pattern, name))
                     && (isIndex(state, name) || isAlias(state, name))) {
                 indexes.addAll(behind(state, name));
@@ -195,6 +195,26 @@ public final class Names {
                 || parts.stream().filter(part -> part.contains("*")).count() > MOST_PATTERNS) {
             throw Failure.invalid("a list of indexes may have at most " + MOST_IN_LIST + " names, of which "
                     + MOST_PATTERNS + " may be patterns");
+        }
+    }
+
+    /** Every name, for trying these patterns on. It refuses if that would take long. */
+    public static List<String> allFor(ClusterState state, List<String> patterns) {
+        List<String> all = all(state);
+        new PatternBudget().spend(patterns.size(), all.size());
+        return all;
+    }
+
+    /** Refuses the lists of one request if together they would take long. Each may try one pattern, as a search of all indexes does. */
+    public static void checkTogether(ClusterState state, List<String> expressions) {
+        long patterns = expressions.stream()
+                .mapToLong(expression -> Math.clamp(
+                        Arrays.stream(expression.split(",", MOST_IN_LIST + 1)).filter(part -> part.contains("*")).count() - 1,
+                        0,
+                        MOST_PATTERNS))
+                .sum();
+        if (patterns > 0) {
+            new PatternBudget().spend(patterns, state.values(NAMES).size());
         }
     }
 

@@ -19,7 +19,11 @@ public final class OrderSubjects {
     private static final String ANY_INDEX = "any-index";
     private static final String INDEX_PATTERN = "index-pattern";
     private static final String NAME_CHANGED = "name-changed";
+    private static final String ALIASED = "aliased";
     private static final String REGISTRATION = "registration";
+
+    /** Enough that few of the aliases which are made at once share one. */
+    private static final int NAME_SUBJECTS = 8192;
 
     private OrderSubjects() {}
 
@@ -62,36 +66,42 @@ public final class OrderSubjects {
     /** A creation that names aliases changes those too. */
     public static Subjects indexes(ApiCall call) {
         List<String> own = named(INDEX, inPath(call));
-        List<String> changed = concat(named(NAME_CHANGED, inPath(call)), List.of(ANY_INDEX));
-        JsonNode aliases = bodyOf(call).path("aliases");
-        if (!aliases.isEmpty()) {
-            own = concat(own, List.of(ALIASES));
-            changed = concat(changed, named(NAME_CHANGED, List.copyOf(aliases.propertyNames())));
-        }
-        return new Subjects(concat(own, changed), concat(own, List.of(INDEX_PATTERN)));
+        List<String> overtakes = concat(concat(own, changed(inPath(call))), List.of(ANY_INDEX));
+        List<String> yieldsTo = concat(concat(own, named(ALIASED, inPath(call))), List.of(INDEX_PATTERN));
+        List<String> aliases = changed(List.copyOf(bodyOf(call).path("aliases").propertyNames()));
+        return aliases.isEmpty()
+                ? new Subjects(overtakes, yieldsTo)
+                : new Subjects(
+                        concat(concat(overtakes, aliases), List.of(ALIASES)),
+                        concat(concat(yieldsTo, aliases), List.of(ANY_ALIAS)));
     }
 
-    /** It is about every alias, and about the indexes that it names, since it can delete one. A pattern names every index. */
+    /**
+     * Changes of different aliases can come in any order. One that has a pattern or deletes an index is about every alias, and
+     * about the indexes that it names. A pattern names every index.
+     */
     public static Subjects aliases(ApiCall call) {
         JsonNode body = bodyOf(call);
         String alias = call.optional("name");
         List<String> indexes = alias == null ? namesIn(body, "index", "indices") : inPath(call);
         List<String> aliases = alias == null ? namesIn(body, "alias", "aliases") : List.of(alias.split(",", -1));
-        List<String> own = concat(List.of(ALIASES), named(INDEX, indexes));
-        List<String> overtakes = concat(
-                own,
-                hasPattern(aliases) || body.findValue("remove_index") != null
-                        ? List.of(ANY_ALIAS)
-                        : named(NAME_CHANGED, aliases));
+        boolean anyAlias = hasPattern(aliases) || body.findValue("remove_index") != null;
+        if (!anyAlias && !hasPattern(indexes)) {
+            return new Subjects(
+                    concat(concat(changed(aliases), named(ALIASED, indexes)), List.of(ALIASES)),
+                    concat(concat(changed(aliases), named(INDEX, indexes)), List.of(ANY_ALIAS)));
+        }
+        List<String> own = concat(
+                concat(changed(aliases), named(INDEX, indexes)), anyAlias ? List.of(ALIASES, ANY_ALIAS) : List.of(ALIASES));
         return hasPattern(indexes)
-                ? new Subjects(concat(overtakes, List.of(INDEX_PATTERN)), concat(own, List.of(ANY_INDEX)))
-                : new Subjects(overtakes, own);
+                ? new Subjects(concat(own, List.of(INDEX_PATTERN)), concat(own, List.of(ANY_INDEX)))
+                : new Subjects(own, own);
     }
 
     /** Its name may be an alias. */
     public static Subjects mapping(ApiCall call) {
         List<String> own = named("mapping", inPath(call));
-        return new Subjects(own, concat(concat(own, named(NAME_CHANGED, inPath(call))), List.of(ANY_ALIAS)));
+        return new Subjects(own, concat(concat(own, changed(inPath(call))), List.of(ANY_ALIAS)));
     }
 
     private static List<String> inPath(ApiCall call) {
@@ -121,6 +131,10 @@ public final class OrderSubjects {
 
     private static List<String> named(String kind, List<String> names) {
         return names.stream().map(name -> Subjects.named(kind, name)).distinct().toList();
+    }
+
+    private static List<String> changed(List<String> names) {
+        return names.stream().map(name -> Subjects.named(NAME_CHANGED, name, NAME_SUBJECTS)).distinct().toList();
     }
 
     private static String backendOf(ApiCall call) {
