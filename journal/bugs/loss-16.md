@@ -8,6 +8,8 @@
 
 **Test.** `ProducerTableTest.aTableThatAnEarlierReleaseFilledWithIdsDatedAheadOpensAgain`. It had asserted the 400 for a resend; it now asserts the first answer, and the refusal after a day.
 
-**Cost.** None.
+**A resend after that day** still got 400. All such ids now leave one trace, under a date that no sound producer has, and it is consulted only for ids that would be refused anyway. So the answer is 410. The same test shows it; it had asserted the 400.
 
-**Left.** A resend after that day gets 400 and not 410. A trace of each such id would have to be joined with others, and would one day cover the dates of sound producers.
+**Cost.** In a shard that has had such ids, a new made-up one gets 410 and not 400. The format is unchanged.
+
+**Left.** Ids that release 0.3.0 dropped left no trace, and still get 400.

@@ -57,6 +57,9 @@ final class ProducerTable {
     /** An id dated further ahead than this is refused, so one that an earlier release took is kept only until it is idle. */
     private static final long FAR_AHEAD_MICROS = TimeUnit.DAYS.toMicros(3650);
 
+    /** All such ids are forgotten under this date, which no sound producer will ever have. */
+    private static final long FAR_DATE = Long.MAX_VALUE;
+
     private static final long LIFETIME_MICROS = TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
 
     /** Once receipts are many, a producer that has sent this owner nothing for so long keeps only its last. */
@@ -150,7 +153,7 @@ final class ProducerTable {
     private Match matchUnknown(Entry entry, long nowMicros) {
         long issuedMicros = entry.producer().issuedMicros();
         boolean isAhead = isAhead(entry.producer(), nowMicros);
-        long forgottenSequence = forgotten.lastSequence(issuedMicros, isAhead);
+        long forgottenSequence = forgottenSequence(issuedMicros, nowMicros);
         if (entry.sequence() <= forgottenSequence) {
             return new Refused(Verdict.EXPIRED, forgottenSequence);
         }
@@ -162,6 +165,13 @@ final class ProducerTable {
             return new Refused(Verdict.OUT_OF_ORDER);
         }
         return histories.size() - datedAhead >= tuning.producers() * 5L / 4 ? new Refused(Verdict.OVERLOADED) : FRESH;
+    }
+
+    private long forgottenSequence(long issuedMicros, long nowMicros) {
+        long ofItsDate = forgotten.lastSequence(issuedMicros, isAhead(issuedMicros, nowMicros));
+        return issuedMicros > nowMicros + FAR_AHEAD_MICROS
+                ? Math.max(ofItsDate, forgotten.lastSequence(FAR_DATE, false))
+                : ofItsDate;
     }
 
     private static boolean isAhead(ProducerId producer, long nowMicros) {
@@ -219,7 +229,7 @@ final class ProducerTable {
         }
         long atMost = producer.isKey()
                 ? (hasExpired(producer, now) ? 1 : 0)
-                : forgotten.lastSequence(producer.issuedMicros(), isAhead(producer, now.clusterMicros()));
+                : forgottenSequence(producer.issuedMicros(), now.clusterMicros());
         return new Last(shard, atMost, 0, atMost > 0);
     }
 
@@ -260,14 +270,17 @@ final class ProducerTable {
         firstSweepMicros = Math.min(firstSweepMicros, now.shardMicros());
         lastSweepMicros = now.shardMicros();
         addedSinceSweep = 0;
-        // By the shard's time, which never falls: these go without a trace, so they must stay refused.
+        // By the shard's time, which never falls: these leave no trace at their own date, so they must stay refused.
         long farMicros = now.shardMicros() + FAR_AHEAD_MICROS;
         long idleSince = now.shardMicros() - TimeUnit.MICROSECONDS.convert(tuning.producerIdle());
         histories.pack(released);
         histories
                 .packed()
                 .filter(row -> row.issuedMicros() > farMicros && row.lastTimestamp() < idleSince)
-                .forEach(PackedProducers.Row::remove);
+                .forEach(row -> {
+                    forgotten.add(FAR_DATE, FAR_DATE, row.lastSequence());
+                    row.remove();
+                });
         datedAhead = histories.count(issuedMicros -> isAhead(issuedMicros, now.clusterMicros()));
 
         long crowdedBelow = hasManyProducers() ? lastPositionOfIdlestKept(now.clusterMicros()) : 0;

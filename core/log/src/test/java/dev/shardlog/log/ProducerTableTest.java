@@ -247,7 +247,11 @@ class ProducerTableTest {
         assertThat(offer(farAhead)).isInstanceOf(ProducerTable.Resend.class);
         nowMicros += 2 * DAY;
         sweep(next, nowMicros);
-        assertThat(offer(farAhead)).isEqualTo(new ProducerTable.Refused(Verdict.DATED_AHEAD));
+        table = restored(next);
+        assertThat(offer(farAhead)).isEqualTo(EXPIRED);
+        assertThat(offer(entry(new ProducerId(Long.MAX_VALUE - 10, 10), 2, 0)))
+                .isEqualTo(new ProducerTable.Refused(Verdict.DATED_AHEAD));
+        assertThat(offer(entry(new ProducerId(nowMicros, 1), 1, 0))).isEqualTo(FRESH);
     }
 
     @Test
