@@ -90,7 +90,8 @@ public final class Router {
                     detours.call(
                             writer,
                             new Append(entries.array(), attempts.getFirst().aliases(), settled),
-                            timeout.multipliedBy(LONGEST_TIMEOUTS).plusNanos(SENDING_NS_PER_BYTE * window.unansweredBytes()),
+                            timeout.multipliedBy(LONGEST_TIMEOUTS)
+                                    .plusNanos(SENDING_NS_PER_BYTE * window.unansweredBytes()),
                             this::hear),
                     answers -> {
                         hear(answers);
@@ -101,8 +102,12 @@ public final class Router {
 
         /** While the writer works through what was sent before, this is only queued, and a resend would lengthen the queue. */
         void timeOut() {
-            Call oldest = calls.stream().filter(call -> call.writer.equals(writer)).findFirst().orElse(this);
-            long leftNs = timeout.toNanos() + SENDING_NS_PER_BYTE * oldest.bytes - (loop.nowNs() - window.movedUpNs(sentNs));
+            Call oldest = calls.stream()
+                    .filter(call -> call.writer.equals(writer))
+                    .findFirst()
+                    .orElse(this);
+            long leftNs =
+                    timeout.toNanos() + SENDING_NS_PER_BYTE * oldest.bytes - (loop.nowNs() - window.movedUpNs(sentNs));
             if (leftNs > 0) {
                 timer = loop.schedule(Duration.ofNanos(leftNs), this::timeOut);
             } else {

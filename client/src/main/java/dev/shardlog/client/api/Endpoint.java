@@ -1,9 +1,9 @@
 package dev.shardlog.client.api;
 
-import dev.shardlog.runtime.Done;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.host.Tls;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Printable;
 import java.net.ConnectException;
@@ -141,7 +141,8 @@ final class Endpoint {
     }
 
     @SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
-    private CompletableFuture<HttpResponse<byte[]>> exchange(HttpRequest request, Duration timeout, boolean lastResort) {
+    private CompletableFuture<HttpResponse<byte[]>> exchange(
+            HttpRequest request, Duration timeout, boolean lastResort) {
         CompletableFuture<HttpResponse<byte[]>> exchange =
                 http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
         // The request's own timeout would stop counting once the headers are in.

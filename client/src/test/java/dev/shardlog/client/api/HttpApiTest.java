@@ -314,7 +314,8 @@ class HttpApiTest {
             }
         };
         try (HttpApi api = api(slow)) {
-            assertThat(searches(api, 100)).allSatisfy(search -> assertThat(search.join()).isNotNull());
+            assertThat(searches(api, 100))
+                    .allSatisfy(search -> assertThat(search.join()).isNotNull());
         }
     }
 

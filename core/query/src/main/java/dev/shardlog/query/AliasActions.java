@@ -1,13 +1,13 @@
 package dev.shardlog.query;
 
-import java.util.LinkedHashSet;
-import dev.shardlog.documents.mapping.PatternBudget;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.mapping.PatternBudget;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -113,21 +113,34 @@ final class AliasActions {
         boolean required = Boolean.TRUE.equals(mustExist);
         // With must_exist set to false, OpenSearch takes even a pattern for a plain name.
         boolean literal = Boolean.FALSE.equals(mustExist);
-        boolean plain = literal || patterns.stream().noneMatch(part -> part.contains("*") || part.startsWith("-") || part.equals("_all"));
+        boolean plain = literal
+                || patterns.stream()
+                        .noneMatch(part -> part.contains("*") || part.startsWith("-") || part.equals("_all"));
         Set<String> named = indexes(indexes);
         if (!plain) {
-            budget.spend(patterns.size(), named.stream().mapToLong(index -> 1 + change.aliasesBefore(index).size()).sum());
+            budget.spend(
+                    patterns.size(),
+                    named.stream()
+                            .mapToLong(index -> 1 + change.aliasesBefore(index).size())
+                            .sum());
         }
         for (String index : named) {
             Set<String> present = change.aliasesBefore(index);
             List<String> aliases = literal
                     ? patterns
                     : plain
-                            ? patterns.stream().filter(present::contains).distinct().toList()
-                            : present.stream().filter(alias -> isSelected(alias, patterns)).toList();
+                            ? patterns.stream()
+                                    .filter(present::contains)
+                                    .distinct()
+                                    .toList()
+                            : present.stream()
+                                    .filter(alias -> isSelected(alias, patterns))
+                                    .toList();
             countPairs(plain ? patterns.size() : aliases.size());
             for (String pattern : required ? patterns : List.<String>of()) {
-                if (plain ? !present.contains(pattern) : aliases.stream().noneMatch(alias -> Names.matches(pattern, alias))) {
+                if (plain
+                        ? !present.contains(pattern)
+                        : aliases.stream().noneMatch(alias -> Names.matches(pattern, alias))) {
                     throw missing(List.of(pattern));
                 }
             }
@@ -198,7 +211,9 @@ final class AliasActions {
 
     private List<String> matching(String pattern) {
         if (allIndexes == null) {
-            allIndexes = Names.all(before).stream().filter(name -> Names.isIndex(before, name)).toList();
+            allIndexes = Names.all(before).stream()
+                    .filter(name -> Names.isIndex(before, name))
+                    .toList();
         }
         budget.spend(1, allIndexes.size());
         return allIndexes.stream().filter(name -> Names.matches(pattern, name)).toList();

@@ -1,13 +1,13 @@
 package dev.shardlog.query;
 
-import dev.shardlog.runtime.Failure;
-import java.util.LinkedHashMap;
-import java.util.Set;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.runtime.Failure;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -42,7 +42,8 @@ final class AliasJson {
     static Map<String, ObjectNode> render(ClusterState state, List<String> patterns) {
         Map<String, ObjectNode> byIndex = new TreeMap<>();
         Set<String> plain = Set.copyOf(patterns);
-        List<String> starred = patterns.stream().filter(pattern -> pattern.contains("*")).toList();
+        List<String> starred =
+                patterns.stream().filter(pattern -> pattern.contains("*")).toList();
         for (String alias : Names.allFor(state, starred)) {
             if (plain.contains(alias) || starred.stream().anyMatch(pattern -> Names.matches(pattern, alias))) {
                 for (Names.Target target : Names.of(state, alias).targets()) {

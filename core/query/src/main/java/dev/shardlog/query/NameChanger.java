@@ -76,13 +76,16 @@ final class NameChanger {
         var _ = first.command(new ProducerId(0, 0));
         return reserver.whileReserved(
                 free,
-                reservation -> access.persist(() -> access.metadata.sync().thenCompose(settled ->
-                        free.containsAll(planned(plan, settled).freeNames())
-                                ? commitInTurn(by, plan.andThen(change -> change.use(reservation)), free)
-                                : attempt(by, plan, settled))));
+                reservation -> access.persist(() -> access.metadata
+                        .sync()
+                        .thenCompose(settled ->
+                                free.containsAll(planned(plan, settled).freeNames())
+                                        ? commitInTurn(by, plan.andThen(change -> change.use(reservation)), free)
+                                        : attempt(by, plan, settled))));
     }
 
-    private CompletableFuture<Commit> commitInTurn(IndexClient.Committer by, Consumer<NameChange> plan, Set<String> reserved) {
+    private CompletableFuture<Commit> commitInTurn(
+            IndexClient.Committer by, Consumer<NameChange> plan, Set<String> reserved) {
         return turns.take(latest -> {
             NameChange change = planned(plan, latest);
             if (!reserved.containsAll(change.freeNames())) {

@@ -31,8 +31,7 @@ final class NameReserver {
     }
 
     /** Runs a step while these names take no writes, and once every earlier write to them has made its index. */
-    <T> CompletableFuture<T> whileReserved(
-            Set<String> names, Function<Reservation, CompletableFuture<T>> step) {
+    <T> CompletableFuture<T> whileReserved(Set<String> names, Function<Reservation, CompletableFuture<T>> step) {
         String key = Reservations.RESERVED
                 + HexFormat.of().toHexDigits(access.loop.random().nextLong());
         return turns.take(state -> access.metadata.commit(Reservations.reserve(state, key, names)))

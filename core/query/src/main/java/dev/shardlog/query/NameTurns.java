@@ -25,7 +25,8 @@ final class NameTurns {
         return access.loop
                 .within(ReplicaSelector.PATIENCE, "waiting for other changes", turn)
                 .exceptionally(late -> {
-                    throw Failure.retryable("nothing was changed: " + Failure.of(late).getMessage());
+                    throw Failure.retryable(
+                            "nothing was changed: " + Failure.of(late).getMessage());
                 })
                 .thenCompose(given -> commit.apply(access.metadata.state()))
                 .whenComplete((result, error) -> access.loop.detach(turn.thenAccept(MemoryQueue.Grant::release)));

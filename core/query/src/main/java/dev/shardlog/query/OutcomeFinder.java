@@ -1,7 +1,5 @@
 package dev.shardlog.query;
 
-import java.util.stream.IntStream;
-import java.util.function.Function;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Asks replicas what acknowledged writes did: one message for all the shards that have the same replicas. */
 final class OutcomeFinder {
@@ -49,7 +49,8 @@ final class OutcomeFinder {
                 withSources,
                 access.loop.nowNs() + patience.toNanos(),
                 question -> replicas.any(question.replicas, again -> question.request)
-                        .thenCompose(answer -> question.take(answer, outcomes) ? Done.now() : askEach(question, outcomes, 0)));
+                        .thenCompose(answer ->
+                                question.take(answer, outcomes) ? Done.now() : askEach(question, outcomes, 0)));
         return access.loop
                 .within(patience, "applying", asked)
                 .exceptionally(error -> unanswered(error, Done.DONE))
@@ -63,12 +64,17 @@ final class OutcomeFinder {
                 IntStream.range(0, acks.size()).boxed().toList(),
                 false,
                 access.loop.nowNs() + ReplicaSelector.PATIENCE.toNanos(),
-                question -> replicas.any(question.replicas, again -> question.request).thenApply(answer -> Done.DONE));
+                question -> replicas.any(question.replicas, again -> question.request)
+                        .thenApply(answer -> Done.DONE));
     }
 
     /** Asks about some of the acks until a deadline, and divides them anew whenever the layout has changed. */
     private CompletableFuture<Done> following(
-            List<Ack> acks, List<Integer> places, boolean withSources, long deadlineNs, Function<Question, CompletableFuture<Done>> ask) {
+            List<Ack> acks,
+            List<Integer> places,
+            boolean withSources,
+            long deadlineNs,
+            Function<Question, CompletableFuture<Done>> ask) {
         Layout planned = access.metadata.state().layout();
         return Futures.all(questions(planned, acks, places, withSources).stream()
                         .map(question -> access.persist(
@@ -116,8 +122,7 @@ final class OutcomeFinder {
         Map<Integer, List<Integer>> byPartition = new TreeMap<>();
         for (int place : open) {
             byPartition
-                    .computeIfAbsent(
-                            layout.partitionOf(acks.get(place).shard()).id(), id -> new ArrayList<>())
+                    .computeIfAbsent(layout.partitionOf(acks.get(place).shard()).id(), id -> new ArrayList<>())
                     .add(place);
         }
         Map<List<String>, Question> questions = new LinkedHashMap<>();

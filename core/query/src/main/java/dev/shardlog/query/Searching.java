@@ -1,10 +1,10 @@
 package dev.shardlog.query;
 
-import dev.shardlog.documents.mapping.Names;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.AggregationMerger;

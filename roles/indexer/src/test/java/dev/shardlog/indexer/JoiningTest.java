@@ -1,7 +1,5 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.documents.writes.Outcome;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,7 @@ import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.LayoutCommand;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.JsonReply;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,8 +28,8 @@ final class JoiningTest {
     private static void buildOnePartition(Rig rig, List<String> replicas) {
         Layout resized = rig.state.layout().resizedTo(1);
         Partition whole = resized.next().getFirst();
-        rig.commit(new LayoutCommand.Rearrange(resized.withNext(
-                List.of(new Partition(whole.id(), whole.shards(), replicas)))));
+        rig.commit(new LayoutCommand.Rearrange(
+                resized.withNext(List.of(new Partition(whole.id(), whole.shards(), replicas)))));
         rig.world.runUntil(Duration.ofMinutes(2), "a snapshot", () -> Snapshot.of(rig.state, whole) != null);
         rig.awaitReady();
     }
@@ -107,7 +107,9 @@ final class JoiningTest {
     @Test
     void soDoesTheQuestionWhatAWriteDid() {
         Rig rig = new Rig(1, 4, 2, 1, 2).startAll();
-        List<Write> writes = IntStream.range(0, 20).mapToObj(id -> Write.upsert("shop", "p" + id, "{}")).toList();
+        List<Write> writes = IntStream.range(0, 20)
+                .mapToObj(id -> Write.upsert("shop", "p" + id, "{}"))
+                .toList();
         rig.appendAll(writes);
         rig.refresh("shop");
         rig.awaitCleanup();

@@ -1,16 +1,12 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.query.IndexerMessages;
-import dev.shardlog.cluster.MetadataProtocol;
-import java.util.stream.Collectors;
-import java.util.function.IntFunction;
-import java.util.concurrent.atomic.AtomicInteger;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.broker.AppendBlocks;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.mapping.Reservations;
@@ -19,6 +15,7 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -26,6 +23,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -248,17 +248,21 @@ class NameChangesTest {
                 .mapToObj(n -> send(GATEWAY, "PUT /blue/_alias/tenant-" + n))
                 .toList();
 
-        assertThat(aliases).allSatisfy(alias -> assertThat(world.await(alias).status()).isEqualTo(200));
+        assertThat(aliases)
+                .allSatisfy(alias -> assertThat(world.await(alias).status()).isEqualTo(200));
         assertThat(commits).hasValueBetween(200, 400);
     }
 
     @Test
     void oneThatIsSlowIsNotOvertakenByAnotherAlias() {
-        Wires.Rule slow = world.wires().hold(message -> message.request() instanceof IndexerMessages.GetOutcomes && message.from().equals(GATEWAY));
+        Wires.Rule slow = world.wires()
+                .hold(message -> message.request() instanceof IndexerMessages.GetOutcomes
+                        && message.from().equals(GATEWAY));
         world.await(write("blue", WRITES));
         CompletableFuture<Http.Answer> first = send(GATEWAY, "PUT /blue/_alias/tenant-1");
         world.runFor(Duration.ofSeconds(3));
-        assertThat(world.await(send("writer-2", "PUT /blue/_alias/tenant-2")).status()).isEqualTo(200);
+        assertThat(world.await(send("writer-2", "PUT /blue/_alias/tenant-2")).status())
+                .isEqualTo(200);
         assertThat(first).isNotDone();
         slow.lift();
 
@@ -291,7 +295,8 @@ class NameChangesTest {
         http.sendTo(GATEWAY, "POST /_msearch", search.repeat(200), null, answer::complete);
 
         assertThat(world.await(answer).json().at("/error/reason").asString("")).contains("at most 4096 patterns");
-        assertThat(http.await("POST /_msearch", "{\"index\":\"b*,s*\"}\n{}\n".repeat(200)).findValuesAsString("status"))
+        assertThat(http.await("POST /_msearch", "{\"index\":\"b*,s*\"}\n{}\n".repeat(200))
+                        .findValuesAsString("status"))
                 .hasSize(200)
                 .containsOnly("200");
     }
@@ -300,9 +305,11 @@ class NameChangesTest {
     void aChangeOfAliasesHasALimitOnItsPairs() {
         String action = "{\"add\":{\"index\":\"blue\",\"aliases\":[" + joined(300, n -> "\"t" + n + "\"") + "]}}";
         CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
-        http.sendTo(GATEWAY, "POST /_aliases", "{\"actions\":[" + joined(1000, n -> action) + "]}", null, answer::complete);
+        http.sendTo(
+                GATEWAY, "POST /_aliases", "{\"actions\":[" + joined(1000, n -> action) + "]}", null, answer::complete);
 
-        assertThat(world.await(answer).json().at("/error/reason").asString("")).contains("pairs of an index and an alias");
+        assertThat(world.await(answer).json().at("/error/reason").asString(""))
+                .contains("pairs of an index and an alias");
     }
 
     @Test

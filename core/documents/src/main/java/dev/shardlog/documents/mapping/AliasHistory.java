@@ -1,9 +1,9 @@
 package dev.shardlog.documents.mapping;
 
-import dev.shardlog.cluster.MetadataProtocol;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.runtime.Wire;
@@ -111,11 +111,17 @@ public final class AliasHistory {
      * @param sharers how many names the command may move. Each keeps as much of its past as fits its share
      */
     static void moved(
-            ClusterState state, String name, @Nullable String index, boolean free, int sharers, Map<String, byte[]> writes) {
+            ClusterState state,
+            String name,
+            @Nullable String index,
+            boolean free,
+            int sharers,
+            Map<String, byte[]> writes) {
         Past past = pastOf(state, name);
         Target left =
                 new Target(index, index == null ? 0 : Names.of(state, index).generation(), nextVersion(state), free);
-        List<Target> all = Stream.concat(Stream.of(left), past.targets().stream()).toList();
+        List<Target> all =
+                Stream.concat(Stream.of(left), past.targets().stream()).toList();
         int kept = Math.min(all.size(), SWAPS_KEPT);
         byte[] encoded = encode(all, kept, past.complete());
         while (kept > 1 && encoded.length > BYTES_IN_COMMAND / sharers) {

@@ -1,7 +1,5 @@
 package dev.shardlog.documents.mapping;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
 import static java.util.stream.Collectors.joining;
 
 import dev.shardlog.cluster.ClusterState;
@@ -12,6 +10,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Changes to indexes and aliases, each checked against those before it, that become one atomic command. */
 public final class NameChange {
@@ -127,7 +127,9 @@ public final class NameChange {
     }
 
     private List<String> aliasesOf(String index) {
-        return Stream.concat(aliasesBefore(index).stream(), aliases.keySet().stream().filter(alias -> targets(alias).containsKey(index)))
+        return Stream.concat(
+                        aliasesBefore(index).stream(),
+                        aliases.keySet().stream().filter(alias -> targets(alias).containsKey(index)))
                 .distinct()
                 .toList();
     }
@@ -137,7 +139,10 @@ public final class NameChange {
         if (aliasesByIndex == null) {
             Map<String, Set<String>> found = new HashMap<>();
             for (String name : Names.all(state)) {
-                Names.of(state, name).targets().forEach(target -> found.computeIfAbsent(target.index(), first -> new TreeSet<>()).add(name));
+                Names.of(state, name)
+                        .targets()
+                        .forEach(target -> found.computeIfAbsent(target.index(), first -> new TreeSet<>())
+                                .add(name));
             }
             aliasesByIndex = found;
         }

@@ -209,7 +209,10 @@ public final class Names {
     public static void checkTogether(ClusterState state, List<String> expressions) {
         long patterns = expressions.stream()
                 .mapToLong(expression -> Math.clamp(
-                        Arrays.stream(expression.split(",", MOST_IN_LIST + 1)).filter(part -> part.contains("*")).count() - 1,
+                        Arrays.stream(expression.split(",", MOST_IN_LIST + 1))
+                                        .filter(part -> part.contains("*"))
+                                        .count()
+                                - 1,
                         0,
                         MOST_PATTERNS))
                 .sum();

@@ -15,8 +15,8 @@ public final class PatternBudget {
         patterns += morePatterns;
         tries += morePatterns * names;
         if (patterns > MOST_PATTERNS || tries > MOST_TRIES) {
-            throw Failure.invalid("a request may have at most " + MOST_PATTERNS + " patterns of names, and may try one on a name "
-                    + MOST_TRIES + " times");
+            throw Failure.invalid("a request may have at most " + MOST_PATTERNS
+                    + " patterns of names, and may try one on a name " + MOST_TRIES + " times");
         }
     }
 }

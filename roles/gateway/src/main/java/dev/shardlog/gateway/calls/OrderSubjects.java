@@ -92,7 +92,8 @@ public final class OrderSubjects {
                     concat(concat(changed(aliases), named(INDEX, indexes)), List.of(ANY_ALIAS)));
         }
         List<String> own = concat(
-                concat(changed(aliases), named(INDEX, indexes)), anyAlias ? List.of(ALIASES, ANY_ALIAS) : List.of(ALIASES));
+                concat(changed(aliases), named(INDEX, indexes)),
+                anyAlias ? List.of(ALIASES, ANY_ALIAS) : List.of(ALIASES));
         return hasPattern(indexes)
                 ? new Subjects(concat(own, List.of(INDEX_PATTERN)), concat(own, List.of(ANY_INDEX)))
                 : new Subjects(own, own);
@@ -134,7 +135,10 @@ public final class OrderSubjects {
     }
 
     private static List<String> changed(List<String> names) {
-        return names.stream().map(name -> Subjects.named(NAME_CHANGED, name, NAME_SUBJECTS)).distinct().toList();
+        return names.stream()
+                .map(name -> Subjects.named(NAME_CHANGED, name, NAME_SUBJECTS))
+                .distinct()
+                .toList();
     }
 
     private static String backendOf(ApiCall call) {

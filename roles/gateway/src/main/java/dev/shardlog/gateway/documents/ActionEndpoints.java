@@ -1,6 +1,5 @@
 package dev.shardlog.gateway.documents;
 
-import dev.shardlog.query.Bugs;
 import static dev.shardlog.gateway.http.Permission.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,6 +16,7 @@ import dev.shardlog.gateway.log.WriteDeadlines;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Limits;
+import dev.shardlog.query.Bugs;
 import dev.shardlog.query.DocumentClient;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;

@@ -84,7 +84,8 @@ public final class SearchEndpoints {
                 .memory()
                 .during(memory -> offload.run(call.body().length, () -> itemsOf(call, memory))
                         .thenCompose(items -> {
-                            searching.checkTogether(items.stream().map(Item::indexes).toList());
+                            searching.checkTogether(
+                                    items.stream().map(Item::indexes).toList());
                             Batch batch = new Batch(items, memory);
                             return Futures.all(Stream.generate(batch::runRest)
                                             .limit(SEARCHES_AT_ONCE)
