@@ -54,7 +54,7 @@ public final class DocumentClient {
 
     /** A request of one {@link Reader#get}. */
     public CompletableFuture<Got> get(String name, String id) {
-        return read(List.of(name), reader -> reader.get(name, id));
+        return read(reader -> reader.get(name, id));
     }
 
     /** Where callers count the documents that they hold. */
@@ -63,19 +63,13 @@ public final class DocumentClient {
     }
 
     /**
-     * Runs a request that reads from these names, and runs it again if it fails transiently. An alias is confirmed by the
-     * metadata. An index need not be, since a replica knows from the log whether it is still there.
+     * Runs a request by names that the metadata has confirmed, and runs it again if it fails transiently. Even an index's
+     * name needs that: an alias that replaces the index takes writes before any shard has logged the index's drop.
      */
-    public <T> CompletableFuture<T> read(Collection<String> names, Function<Reader, CompletableFuture<T>> request) {
+    public <T> CompletableFuture<T> read(Function<Reader, CompletableFuture<T>> request) {
         return access.begin()
-                .thenCompose(ready -> access.persist(() -> {
-                    ClusterState known = access.metadata.state();
-                    CompletableFuture<ClusterState> resolving =
-                            names.stream().anyMatch(name -> Names.isAlias(known, name))
-                                    ? access.metadata.sync()
-                                    : completedFuture(known);
-                    return resolving.thenCompose(state -> request.apply((name, id) -> get(state, name, id)));
-                }));
+                .thenCompose(ready -> access.persist(() ->
+                        access.metadata.sync().thenCompose(state -> request.apply((name, id) -> get(state, name, id)))));
     }
 
     private CompletableFuture<Got> get(ClusterState state, String name, String id) {

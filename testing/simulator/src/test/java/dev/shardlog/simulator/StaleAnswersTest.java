@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.documents.mapping.Names;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,6 +41,34 @@ class StaleAnswersTest {
         cut.lift();
         scene.runMillis(5000);
         assertThat(read(scene, reader, position).next()).isEqualTo(position + 1);
+    }
+
+    @Test
+    void aNodeThatIsBehindDoesNotReadAnIndexWhoseNameAnAliasHasTaken() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 2, 2, Duration.ofDays(1)), "brokers");
+        Http http = new Http(scene.cluster, "shop");
+        http.await("PUT /shop/_doc/a", "{\"price\":1}");
+        http.await("PUT /next", "");
+        scene.runMillis(1000);
+        String writer = scene.owner(0);
+        String swapper = writer.equals("writer-1") ? "writer-2" : "writer-1";
+        // The swap logs its drop only once it has fenced the writer, so the old index stays readable meanwhile.
+        scene.world.wires().hold(message -> Names.isAlias(scene.cluster.state(), "shop") && message.from().equals(swapper) && message.to().equals(writer));
+        Wires.Rule stall = scene.world.wires().hold(message -> message.to().equals("indexer-2"));
+        String swap = "{'actions':[{'add':{'index':'next','alias':'shop'}},{'remove_index':{'index':'shop'}}]}";
+        http.sendTo(swapper, "POST /_aliases", swap.replace('\'', '"'), null, answer -> {});
+        scene.world.runUntil(Duration.ofSeconds(5), "the swap", () -> Names.isAlias(scene.cluster.state(), "shop"));
+        scene.runMillis(50);
+        CompletableFuture<Http.Answer> put = new CompletableFuture<>();
+        http.sendTo(writer, "PUT /shop/_doc/a", "{\"price\":2}", null, put::complete);
+        assertThat(scene.world.await(put).json().path("_index").asString()).isEqualTo("next");
+
+        CompletableFuture<Http.Answer> get = new CompletableFuture<>();
+        http.sendTo("indexer-2", "GET /shop/_doc/a", "", null, get::complete);
+        scene.runMillis(5);
+        stall.lift();
+
+        assertThat(scene.world.await(get).json().at("/_source/price").asInt()).isEqualTo(2);
     }
 
     @Test

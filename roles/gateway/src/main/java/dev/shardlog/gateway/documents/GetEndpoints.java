@@ -110,7 +110,6 @@ public final class GetEndpoints {
                             return parse(call);
                         })
                         .thenCompose(wanted -> documents.read(
-                                wanted.stream().map(Wanted::name).collect(toSet()),
                                 reader -> getMany(reader, wanted))));
     }
 
