@@ -45,6 +45,7 @@ final class ApiClients {
     private final ApiHistory ledger;
     private final ShopReaders readers;
     private final OddUser odd;
+    private final NameUsers names;
     private boolean open = true;
     private int generation;
 
@@ -61,6 +62,14 @@ final class ApiClients {
         this.odd = new OddUser(http);
         ShopWriters writers = new ShopWriters(http, ledger);
         stock();
+        this.names = new NameUsers(http);
+        for (String producer : List.of(newProducer(), newProducer())) {
+            AtomicLong sequence = new AtomicLong();
+            repeat(50, done -> names.feed(producer, sequence.incrementAndGet(), done));
+        }
+        repeat(500, names::removeAlias);
+        String loader = newProducer();
+        repeat(100, done -> names.reload(loader, done));
         stream(150, writers::writeUnkeyed);
         repeat(300, writers::writeKeyed);
         repeat(1000, writers::delete);
@@ -203,6 +212,7 @@ final class ApiClients {
                 replay.documents(ORDERS, 24.5),
                 "a dynamic field keeps its cents");
         auditRejections(replay);
+        names.audit();
     }
 
     /** A mended fault is reported for a while. */
@@ -249,7 +259,7 @@ final class ApiClients {
                 .valueStream());
     }
 
-    private static void require(Object found, Object expected, String promise) {
+    static void require(Object found, Object expected, String promise) {
         if (!found.equals(expected)) {
             throw new AssertionError("broken: " + promise + "; expected " + expected + ", found " + found);
         }

@@ -73,22 +73,28 @@ final class Http {
 
     /** @param route such as {@code GET /orders/_doc/7} */
     void send(String route, String body, Consumer<Answer> then) {
-        send(route, body, null, then);
+        send(route, body, Map.of(), then);
     }
 
     /** A node that is down gives a 502, as through a load balancer. An answer that admits to a bug fails the run. */
-    void send(String route, String body, @Nullable String idempotencyKey, Consumer<Answer> then) {
+    void send(String route, String body, Map<String, String> headers, Consumer<Answer> then) {
         List<String> servers = cluster.names(Role.WRITER, Role.INDEXER);
-        sendTo(servers.get(node.random().nextInt(servers.size())), route, body, idempotencyKey, then);
+        deliver(servers.get(node.random().nextInt(servers.size())), route, body, headers, then);
     }
 
     void sendTo(String name, String route, String body, @Nullable String idempotencyKey, Consumer<Answer> then) {
+        deliver(name, route, body, keyed(idempotencyKey), then);
+    }
+
+    static Map<String, String> keyed(@Nullable String idempotencyKey) {
+        return idempotencyKey == null ? Map.of() : Map.of("Idempotency-Key", idempotencyKey);
+    }
+
+    private void deliver(String name, String route, String body, Map<String, String> own, Consumer<Answer> then) {
         SimNode server = cluster.node(name);
         Gateway gateway = cluster.gateway(name);
         HttpHeaders headers = new DefaultHttpHeaders().set("Authorization", "Bearer " + SimRoles.TOKEN);
-        if (idempotencyKey != null) {
-            headers.set("Idempotency-Key", idempotencyKey);
-        }
+        own.forEach(headers::set);
         String[] words = route.split(" ", 2);
 
         String request = "%s %.300s to %s at %d ms"
@@ -129,8 +135,12 @@ final class Http {
 
     /** Runs a step after a short pause, during which this process is not idle. */
     void later(Runnable step) {
+        after(PAUSE, step);
+    }
+
+    void after(Duration pause, Runnable step) {
         open++;
-        node.schedule(PAUSE, () -> {
+        node.schedule(pause, () -> {
             open--;
             step.run();
         });

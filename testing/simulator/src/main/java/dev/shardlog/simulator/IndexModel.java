@@ -32,9 +32,9 @@ final class IndexModel {
         }
     }
 
-    /** Of odd documents the model knows nothing, and keys are no documents. */
+    /** Of odd documents the model knows nothing, keys are no documents, and {@link NameUsers} judge their own. */
     static boolean covers(String index) {
-        return !index.equals(ApiClients.ODD) && !index.startsWith("_");
+        return !index.equals(ApiClients.ODD) && !index.startsWith("_") && !index.startsWith(NameUsers.PREFIX);
     }
 
     static JsonNode read(Write write) {

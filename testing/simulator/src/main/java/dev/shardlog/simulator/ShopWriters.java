@@ -78,7 +78,7 @@ final class ShopWriters {
                 ? actions.stream().map(Action::lines).collect(Collectors.joining())
                 : actions.getFirst().doc();
         String timeout = random.nextBoolean() ? "" : "?timeout=" + (1 << random.nextInt(6, 11)) + "ms";
-        http.send((bulk ? "POST /_bulk" : actions.getFirst().route()) + timeout, body, key, answer -> {
+        http.send((bulk ? "POST /_bulk" : actions.getFirst().route()) + timeout, body, Http.keyed(key), answer -> {
             List<Action> again = new ArrayList<>();
             for (int place = 0; place < actions.size(); place++) {
                 Action action = actions.get(place);
