@@ -22,7 +22,7 @@ A write in between belonged to the old generation, and the drop deleted it along
 **Not chosen.** Refusing writes until every shard has its drop. One dead shard would then stop that name in all, and with it each Java producer that writes there.
 
 **Tests.** `NameChangesTest.aWriteThatComesBeforeTheDropsBelongsToTheNextGeneration` and `aWriterThatHasNotHeardOfARemovalLogsNothingFromASenderThatHas`. Each fails with its part
-taken out, as do `aWriterThatMissedADeletionBeforeAnOutageTakesWritesToOtherIndexes` and `anIndexThatWritesMakeDuringADeletionIsOneForDeletesAndPatterns`. The parked entry has no test of its own, and the random simulator removes no alias.
+taken out, as do `aWriterThatMissedADeletionBeforeAnOutageTakesWritesToOtherIndexes` and `anIndexThatWritesMakeDuringADeletionIsOneForDeletesAndPatterns`. The parked entry has no test of its own. The random simulator removes aliases under feeds, and 31 of 40 seeds fail without `DueDrops`.
 
 **Cost,** not measured. From a deletion until the next change of names, senders look at the names in each entry, and so do writers while it is unfinished. A Java client of 0.3.0 says nothing of its names,
 so all its writes wait at a writer that has missed a change. The table of aliases and `Append` each have one more field.

@@ -11,5 +11,6 @@ only after every writer is fenced, and writes go to the new index before that. T
 **Fix.** Every get and `_mget` resolves its names by a confirmed state. Searches, counts and reads of mappings already did.
 
 **Test.** `StaleAnswersTest.aNodeThatIsBehindDoesNotReadAnIndexWhoseNameAnAliasHasTaken`, which fails without the fix. A first draft passed without it, since it began to hold the node's messages too late.
+`AliasesTest` expected a get by an index's name to be answered with no metadata, which is this bug. It now expects a 503.
 
 **Cost.** One more round trip to the metadata before a get, shared among those that come together. It was not timed alone.

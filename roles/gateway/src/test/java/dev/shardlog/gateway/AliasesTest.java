@@ -173,7 +173,7 @@ class AliasesTest {
     }
 
     @Test
-    void noReadThroughAnAliasIsAnsweredWhileTheMetadataCannotConfirmIt() {
+    void noReadIsAnsweredWhileTheMetadataCannotConfirmItsName() {
         served.change(cluster -> {
             cluster.gets = get -> completedFuture(new IndexerMessages.Found(true, null, Long.MAX_VALUE));
             cluster.metadataDown = true;
@@ -181,11 +181,14 @@ class AliasesTest {
 
         List.of(
                         start("GET", "/live/_doc/a", ""),
+                        start("GET", "/shop-1/_doc/a", ""),
                         start("POST", "/live/_mget", "{'ids':['a']}"),
                         start("GET", "/live/_count", ""),
                         start("GET", "/li*/_search", ""),
                         start("GET", "/perhaps-new/_search", ""))
                 .forEach(read -> read.join().isRefusal(503, "the metadata"));
+
+        served.change(cluster -> cluster.metadataDown = false);
         assertThat(served.get("/shop-1/_doc/a").json().required("found").booleanValue())
                 .isFalse();
     }
