@@ -13,7 +13,6 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -68,8 +67,9 @@ public final class DocumentClient {
      */
     public <T> CompletableFuture<T> read(Function<Reader, CompletableFuture<T>> request) {
         return access.begin()
-                .thenCompose(ready -> access.persist(() ->
-                        access.metadata.sync().thenCompose(state -> request.apply((name, id) -> get(state, name, id)))));
+                .thenCompose(ready -> access.persist(() -> access.metadata
+                        .sync()
+                        .thenCompose(state -> request.apply((name, id) -> get(state, name, id)))));
     }
 
     private CompletableFuture<Got> get(ClusterState state, String name, String id) {

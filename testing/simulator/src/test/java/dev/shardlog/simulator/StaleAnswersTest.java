@@ -1,9 +1,9 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.documents.mapping.Names;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.reader.Page;
 import dev.shardlog.runtime.Failure;
@@ -53,7 +53,11 @@ class StaleAnswersTest {
         String writer = scene.owner(0);
         String swapper = writer.equals("writer-1") ? "writer-2" : "writer-1";
         // The swap logs its drop only once it has fenced the writer, so the old index stays readable meanwhile.
-        scene.world.wires().hold(message -> Names.isAlias(scene.cluster.state(), "shop") && message.from().equals(swapper) && message.to().equals(writer));
+        scene.world
+                .wires()
+                .hold(message -> Names.isAlias(scene.cluster.state(), "shop")
+                        && message.from().equals(swapper)
+                        && message.to().equals(writer));
         Wires.Rule stall = scene.world.wires().hold(message -> message.to().equals("indexer-2"));
         String swap = "{'actions':[{'add':{'index':'next','alias':'shop'}},{'remove_index':{'index':'shop'}}]}";
         http.sendTo(swapper, "POST /_aliases", swap.replace('\'', '"'), null, answer -> {});

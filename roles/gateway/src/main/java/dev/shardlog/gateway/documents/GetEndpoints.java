@@ -2,7 +2,6 @@ package dev.shardlog.gateway.documents;
 
 import static dev.shardlog.gateway.http.Permission.READ;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.toSet;
 
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.documents.writes.Document;
@@ -109,8 +108,7 @@ public final class GetEndpoints {
                             memory.add(SearchMemory.parsedBytes(call.body()));
                             return parse(call);
                         })
-                        .thenCompose(wanted -> documents.read(
-                                reader -> getMany(reader, wanted))));
+                        .thenCompose(wanted -> documents.read(reader -> getMany(reader, wanted))));
     }
 
     /** One attempt. A node that has no room says so, rather than fetch the documents again. */
