@@ -5,17 +5,18 @@
 **Cause.** A derived id hashed the converted row, whose form follows from the whole column. A broken action of `_bulk` and its document counted as two rows, and as one once mended.
 `CheckedAppend` took the first failed question as final.
 
-**Fix.** An id from CSV hashes each cell as it would be typed alone, so neither other rows nor the index can change it. A broken action and its document are one row.
+**Fix.** An id from CSV hashes each cell as it would be typed alone, so neither other rows nor the index can change it. It leaves out the row's place, and numbers equal rows instead (`EqualRows`).
 A question is repeated for 30 s. After that one stays open, and its answer turns the checking on again.
-
-**Why not the raw text.** That would have changed every id. These stay as they were for a row whose cells each have their column's type.
 
 **Tests.** `MisreadingTest.mendingOneRowChangesNoOtherRowsId`, `LoaderTest.aBrokenConnectionLeavesNoRowUnchecked`. `silentIndexersAreWaitedForOnceAndDoNotStopTheLoad` replaces a test that asserted that they are never asked again.
 
 **What the first fix broke.** A tester, a model, loaded one file before and after an upgrade, and got half as many documents again. No rule for ids avoids that: `24` had two ids, by its column.
-So a load into an index that exists now also deletes a CSV row's former id, where that differs. `MisreadingTest.aRowReplacesTheDocumentThatAnEarlierReleaseMadeOfIt` shows it.
+So a load into an index that has fields now also deletes each row's former id. `MisreadingTest.aRowReplacesTheDocumentThatAnEarlierReleaseMadeOfIt` shows it.
 
-**Cost.** Ids change for CSV rows with a whole number among decimals, or a number or boolean among text, and each such row logs a delete too. Rows without an id are encoded up to three times; not measured.
-Rows below a broken action of `_bulk` get other ids than 0.3.0 gave them, and double if that release loaded the broken file.
+**What it missed.** It kept the row's place in the id, and only counted a broken action with its document as one row. A later tester, a model, doubled a file by mending
+a line break in a cell, and two objects on one line. No rule for counting can work, since two broken lines may be one row or two. `equalRowsStayApartAndKeepTheirIdsWhenARowAboveBecomesTwo` shows it.
+
+**Cost.** Every derived id changes, and in an index that has fields each such row logs a delete too. Rows without an id are encoded up to three times, and numbering them takes 16 to 32 MiB; the time was not measured.
+A file that 0.3.0 loaded, and whose rows have moved since, still doubles once.
 
 **Left.** As the manual says, rows that are sent while the indexers have been silent for 30 s go unchecked, with a note and status 0.

@@ -36,12 +36,6 @@ final class CsvColumn {
         BOOLEAN
     }
 
-    /** A field of numbers would take it, and lose its zeros, its sign or its letter. */
-    private static final Pattern CODE = Pattern.compile("-?0[0-9]+|\\+[0-9]+|[0-9]+[eE][0-9]+");
-
-    /** A field of dates would take it for milliseconds. Four digits are a year, and 13 a moment of our time. */
-    private static final Pattern NO_MOMENT = Pattern.compile("(?!([0-9]{4}|[0-9]{13})$)-?[0-9]+([.,][0-9]+)?");
-
     private final String name;
     private final @Nullable FieldType mapped;
     private final String field;
@@ -181,25 +175,18 @@ final class CsvColumn {
     @Nullable
     String misreading(String cell) {
         String value = cell.strip();
-        String reason = null;
-        if (mapped == FieldType.DATE) {
-            reason = NO_MOMENT.matcher(value).matches()
-                    ? "would be taken for milliseconds; write it like 2026-01-31"
-                    : null;
-        } else if (mapped != null && mapped.isNumeric()) {
-            if (CODE.matcher(value).matches()) {
-                reason = "would lose what marks it as a code";
-            } else if (pointsElsewhere && MAYBE_LIST.matcher(value).matches()) {
-                reason = "may be a list, since other columns have decimal points";
-            } else if (commaMayBeDecimal
-                    && isAmbiguous()
-                    && MAYBE_THOUSANDS.matcher(value).matches()) {
-                reason = "has a mark that may be for decimals or thousands";
-            }
+        String misread = Misreadings.ofText(field, mapped, value);
+        if (misread != null || mapped == null || mapped == FieldType.DATE || !mapped.isNumeric()) {
+            return misread;
         }
-        return mapped == null || reason == null
-                ? null
-                : "the index maps '" + field + "' as " + mapped.label() + ", and '" + value + "' " + reason;
+        if (pointsElsewhere && MAYBE_LIST.matcher(value).matches()) {
+            return Misreadings.describe(field, mapped, value, "may be a list, since other columns have decimal points");
+        }
+        return commaMayBeDecimal
+                        && isAmbiguous()
+                        && MAYBE_THOUSANDS.matcher(value).matches()
+                ? Misreadings.describe(field, mapped, value, "has a mark that may be for decimals or thousands")
+                : null;
     }
 
     /** Writes a cell as the index's field takes it, or else as its column's type. */

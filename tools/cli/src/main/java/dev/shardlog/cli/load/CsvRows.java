@@ -173,10 +173,8 @@ final class CsvRows {
                 }
             });
         }
-        documents.finish(row.line(), () -> encode(row, CsvColumn::writeAlone));
-        if (file.hasMappedFields()) {
-            documents.supersede(row.line(), () -> encode(row, CsvColumn::writeByColumn));
-        }
+        documents.finish(
+                row.line(), () -> encode(row, CsvColumn::writeAlone), () -> encode(row, CsvColumn::writeByColumn));
     }
 
     private interface CellWriter {

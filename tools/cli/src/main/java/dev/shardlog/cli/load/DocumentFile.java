@@ -54,7 +54,7 @@ public final class DocumentFile {
         this.name = String.valueOf(path.getFileName()).replaceFirst("(?i)\\.gz$", "");
     }
 
-    /** The same file, for an index that has these fields. Cells of CSV take their types. */
+    /** The same file, for an index that has these fields. Values are read by their types. */
     DocumentFile into(Map<String, Field> fields) {
         return new DocumentFile(path, options, fields);
     }
@@ -72,7 +72,7 @@ public final class DocumentFile {
 
     /** Reads every row, or throws a {@link Failure} that names the file and the cause. */
     public void read(RowSink sink) {
-        RowBuilder documents = new RowBuilder(name, options.idField(), sink);
+        RowBuilder documents = new RowBuilder(name, options.idField(), hasMappedFields(), sink);
         try {
             try {
                 readInto(documents);
@@ -116,7 +116,7 @@ public final class DocumentFile {
         }
         JsonShapes shapes;
         try (Reader text = open()) {
-            shapes = new JsonShapes(JsonShapes.shapeOf(text, documents), documents);
+            shapes = new JsonShapes(this, JsonShapes.shapeOf(text, documents), documents);
         }
         try (Reader text = open()) {
             if (JsonRows.spansLines(start)) {

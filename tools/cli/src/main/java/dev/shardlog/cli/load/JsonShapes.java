@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.JsonNode;
@@ -37,16 +38,15 @@ final class JsonShapes {
     private record Action(
             long line, @Nullable String id, @Nullable String problem) {}
 
+    private final DocumentFile file;
     private final Shape shape;
     private final RowBuilder documents;
     private @Nullable String firstIndex;
     private @Nullable Action action;
     private @Nullable JsonNode actionJustRead;
 
-    /** Whether the last value stood where an action should, and was none. */
-    private boolean afterBrokenAction;
-
-    JsonShapes(Shape shape, RowBuilder documents) {
+    JsonShapes(DocumentFile file, Shape shape, RowBuilder documents) {
+        this.file = file;
         this.shape = shape;
         this.documents = documents;
     }
@@ -127,11 +127,8 @@ final class JsonShapes {
     void finish(long line) {
         JsonNode read = actionJustRead;
         actionJustRead = null;
-        boolean wantsAction = shape == Shape.BULK && action == null;
         action = null;
-        if (wantsAction && documents.isSpoiled()) {
-            rejectInPlaceOfAction(line, documents.problem());
-        } else if (read == null) {
+        if (read == null || documents.isSpoiled()) {
             documents.finish(line);
         } else {
             takeAction(line, read);
@@ -140,22 +137,8 @@ final class JsonShapes {
 
     void reject(long line, String reason) {
         actionJustRead = null;
-        if (shape == Shape.BULK && action == null) {
-            rejectInPlaceOfAction(line, reason);
-        } else {
-            action = null;
-            documents.reject(line, reason);
-        }
-    }
-
-    /** A broken action and its document are one row, as they will be once it is mended. */
-    private void rejectInPlaceOfAction(long line, String reason) {
-        if (afterBrokenAction) {
-            documents.rejectRest(line, reason);
-        } else {
-            documents.reject(line, reason);
-        }
-        afterBrokenAction = !afterBrokenAction;
+        action = null;
+        documents.reject(line, reason);
     }
 
     void end() {
@@ -168,10 +151,9 @@ final class JsonShapes {
         String verb = read.size() == 1 ? read.propertyNames().iterator().next() : "";
         JsonNode target = read.path(verb);
         if (!ACTIONS.contains(verb) || !target.isObject()) {
-            rejectInPlaceOfAction(line, "the file is in the format of _bulk, and this is no action");
+            documents.reject(line, "the file is in the format of _bulk, and this is no action");
             return;
         }
-        afterBrokenAction = false;
         String problem = target.has("_index") ? otherIndex(target.get("_index").asString("")) : null;
         for (String name : target.propertyNames()) {
             if (!ACTION_FIELDS.contains(name) || !target.get(name).isValueNode()) {
@@ -281,6 +263,9 @@ final class JsonShapes {
             objects |= token == JsonToken.START_OBJECT;
             depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
             if (!documents.overflows()) {
+                if (file.hasMappedFields() && (token.isNumeric() || token == JsonToken.VALUE_STRING)) {
+                    checkReading(pathOf(name, parser.streamReadContext(), depth), parser);
+                }
                 if (token.isNumeric()) {
                     out.writeNumber(parser.getString());
                 } else {
@@ -291,5 +276,21 @@ final class JsonShapes {
                 return list && objects;
             }
         }
+    }
+
+    /** The path of a value that lies this deep in the field. */
+    private static String pathOf(String field, TokenStreamContext context, int depth) {
+        if (depth == 0) {
+            return field;
+        }
+        String parent = pathOf(field, context.getParent(), depth - 1);
+        return context.inObject() ? parent + "." + context.currentName() : parent;
+    }
+
+    private void checkReading(String path, JsonParser parser) {
+        String misread = parser.currentToken().isNumeric()
+                ? Misreadings.ofNumber(path, file.typeOf(path), parser.getString())
+                : Misreadings.ofText(path, file.typeOf(path), parser.getString().strip());
+        Optional.ofNullable(misread).ifPresent(documents::spoil);
     }
 }

@@ -22,6 +22,7 @@ final class RowBuilder {
 
     private final byte[] fileName;
     private final @Nullable String idField;
+    private final boolean mayBeLoaded;
     private final RowSink sink;
     private final MessageDigest sha256 = Bytes.newSha256();
     private final ByteArrayOutputStream json = new ByteArrayOutputStream();
@@ -29,11 +30,12 @@ final class RowBuilder {
     private @Nullable String id;
     private @Nullable String problem;
     private @Nullable String unfitIdField;
-    private @Nullable String derived;
     private int idRank;
-    private boolean derivedAny;
+    private @Nullable EqualRows equalRows;
 
-    RowBuilder(String fileName, @Nullable String idField, RowSink sink) {
+    /** @param mayBeLoaded whether the index may hold rows of this file already */
+    RowBuilder(String fileName, @Nullable String idField, boolean mayBeLoaded, RowSink sink) {
+        this.mayBeLoaded = mayBeLoaded;
         this.fileName = fileName.getBytes(UTF_8);
         this.idField = idField;
         this.sink = sink;
@@ -54,7 +56,6 @@ final class RowBuilder {
         id = null;
         problem = null;
         unfitIdField = null;
-        derived = null;
         idRank = 0;
         return JsonRows.JSON.createGenerator(json);
     }
@@ -111,11 +112,15 @@ final class RowBuilder {
     }
 
     void finish(long line) {
-        finish(line, json::toByteArray);
+        finish(line, json::toByteArray, json::toByteArray);
     }
 
-    /** @param content gives what a derived id is made from, which must depend on this row alone */
-    void finish(long line, Supplier<byte[]> content) {
+    /**
+     * @param content gives what a derived id is made from, which must depend on this row alone
+     * @param former gives what releases up to 0.3.0 made it from, with the row's place. That document must go, or the
+     *     row is there twice
+     */
+    void finish(long line, Supplier<byte[]> content, Supplier<byte[]> former) {
         if (unfitIdField != null) {
             spoil("its id, '" + unfitIdField + "', is neither text nor a number");
         }
@@ -127,26 +132,14 @@ final class RowBuilder {
             return;
         }
         rows++;
-        derived = id == null ? derivedId(line, content.get()) : null;
-        sink.document(line, requireNonNullElse(id, derived), json.toByteArray());
-    }
-
-    /** Releases up to 0.3.0 derived the id of the row just finished from {@code former}. That document must go, or the row is there twice. */
-    void supersede(long line, Supplier<byte[]> former) {
-        String formerId = derived == null ? null : derivedId(line, former.get());
-        if (formerId != null && !formerId.equals(derived)) {
-            sink.superseded(line, formerId);
+        sink.document(line, id == null ? derivedId(line, content.get()) : id, json.toByteArray());
+        if (id == null && mayBeLoaded) {
+            sink.superseded(line, idOf(rows, former.get()));
         }
     }
 
-    /** A rejected row is counted too, so that mending it leaves the derived ids of later rows as they were. */
     void reject(long line, String reason) {
         rows++;
-        sink.rejected(line, reason);
-    }
-
-    /** Rejects the second half of a row that has been counted. */
-    void rejectRest(long line, String reason) {
         sink.rejected(line, reason);
     }
 
@@ -154,15 +147,20 @@ final class RowBuilder {
         sink.note(text);
     }
 
-    /** The content is part of the id, so that another file of the same name replaces nothing. */
+    /** The row's place is no part of it, since mending a broken row can turn two into one, or one into two. */
     private String derivedId(long line, byte[] document) {
-        if (!derivedAny) {
-            derivedAny = true;
+        if (equalRows == null) {
+            equalRows = new EqualRows();
             note("rows with no '_id' or 'id', from line " + line + " on, get an id made from the file's name and the"
                     + " row; --id-field names another field");
         }
+        byte[] digest = sha256.digest(document);
+        return idOf(equalRows.number(digest, rows), digest);
+    }
+
+    private String idOf(long number, byte[] content) {
         sha256.update(fileName);
-        sha256.update(ByteBuffer.allocate(Long.BYTES).putLong(0, rows));
-        return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(sha256.digest(document), 15));
+        sha256.update(ByteBuffer.allocate(Long.BYTES).putLong(0, number));
+        return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(sha256.digest(content), 15));
     }
 }

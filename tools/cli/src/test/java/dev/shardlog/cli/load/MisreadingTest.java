@@ -1,6 +1,7 @@
 package dev.shardlog.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,8 +16,10 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,13 +67,48 @@ class MisreadingTest implements RowSink {
             f.csv    | title,price/Pot,10/Pan,%s/Lid,12                                | ask us    | 24
             f.ndjson | {'index':{}}/{'n':1}/%s/{'n':2}/{'index':{}}/{'n':3}            | {'index': | {'index':{}}
             f.ndjson | {'index':{}}/{'n':1}/%s/{'n':2}/{'index':{}}/{'n':3}            | {'in':{}} | {'index':{}}
+            f.jsonl  | {'n':1}/%s/{'n':3}                                              | {'t':'a/b'} | {'t':'ab'}
+            f.csv    | title,price/Pot,10/%s,11/Lid,12                                 | Pa/n,o    | 'Pa/n'
             """)
     void mendingOneRowChangesNoOtherRowsId(String name, String lines, String wrong, String mended) throws IOException {
-        read(name, lines.replace('/', '\n').formatted(wrong));
+        read(name, lines.formatted(wrong).replace('/', '\n'));
         List<String> before = List.of(ids.getFirst(), ids.getLast());
         mapped = Map.of("price", Field.of(FieldType.DOUBLE));
-        read(name, lines.replace('/', '\n').formatted(mended));
+        read(name, lines.formatted(mended).replace('/', '\n'));
         assertThat(ids).hasSize(3).containsAll(before);
+    }
+
+    @Test
+    void equalRowsStayApartAndKeepTheirIdsWhenARowAboveBecomesTwo() throws IOException {
+        read("f.jsonl", "{'n':1}\n{'n':2}{'n':3}\n{'n':1}\n{'n':1}");
+        List<String> before = List.copyOf(ids);
+        read("f.jsonl", "{'n':1}\n{'n':2}\n{'n':3}\n{'n':1}\n{'n':1}");
+        assertThat(ids).hasSize(5).doesNotHaveDuplicates().containsAll(before);
+    }
+
+    @Test
+    void equalRowsStayApartWhenTooManyRepeatToCount() throws IOException {
+        String once =
+                IntStream.range(0, 210_000).mapToObj(n -> "{'n':" + n + "}\n").collect(joining());
+        read("f.jsonl", once.repeat(3));
+        assertThat(new HashSet<>(ids).size()).isEqualTo(630_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            LONG    | {'v':{'w':'012345'}}         | false
+            LONG    | {'v':[{'w':[7,' 012345']}]}  | false
+            LONG    | {'v.w':'+49'}                | false
+            DATE    | {'v':{'w':'20260203'}}       | false
+            DATE    | {'v':{'w':1770000000}}       | false
+            DATE    | {'v':{'w':946684800000}}     | true
+            DOUBLE  | {'v':{'w':12E3,'x':'0123'}}  | true
+            KEYWORD | {'v':{'w':'012345'}}         | true
+            """)
+    void aValueOfJsonThatTheIndexWouldMisreadIsRejected(FieldType type, String row, boolean loads) throws IOException {
+        mapped = Map.of("v.w", Field.of(type));
+        read("f.jsonl", "{'id':1}\n{'id':2," + row.substring(1));
+        assertThat(rows.getLast()).startsWith(loads ? "{'id':2" : "line 2: the index maps 'v.w' as");
     }
 
     @ParameterizedTest
@@ -159,7 +197,7 @@ class MisreadingTest implements RowSink {
         former.update(ByteBuffer.allocate(Long.BYTES).putLong(0, 1));
         String id = Base64.getUrlEncoder()
                 .encodeToString(Arrays.copyOf(former.digest("{\"price\":24.0}".getBytes(UTF_8)), 15));
-        assertThat(rows).containsExactly("{'price':24.0}", "supersedes " + id, "{'price':24.5}");
+        assertThat(rows).hasSize(4).startsWith("{'price':24.0}", "supersedes " + id, "{'price':24.5}");
     }
 
     @Test
