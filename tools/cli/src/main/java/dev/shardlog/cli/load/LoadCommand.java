@@ -68,6 +68,11 @@ public final class LoadCommand extends CliCommand {
             description = "The line of CSV that names the columns (default: the first below any titles).")
     private int headerLine;
 
+    /**
+     * {@code trusted} and {@code text} load a file that the check of quotes refuses. They are off because a stray quote
+     * then gives one product another's price, unnoticed. Pass one when the refusal names it and the file has been looked
+     * at. Their gain was not measured. See journal/ambiguous-files.md.
+     */
     @Option(
             names = "--quotes",
             paramLabel = "HOW",
