@@ -1,5 +1,8 @@
 package dev.shardlog.objectstore;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.BooleanSupplier;
+import static dev.shardlog.objectstore.StoreMessages.NOBODY;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares this node with all the others, over and over, and copies what it lacks. The first complete pass is the
  * catch-up that every start needs, since the disk may be old. Later ones restore third copies, raise the horizon and
- * remove tombstones.
+ * remove tombstones. They leave out a node that has long been absent, so that tombstones do not pile up for it.
  */
 final class AntiEntropy {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
@@ -47,6 +50,9 @@ final class AntiEntropy {
     private final long run;
     private String waitingFor = "catching up with the other object stores";
     private long nextFloor;
+
+    /** The node that passes have left out since the last complete one. No other may be, until its keys have been compared. */
+    private int lastLeftOut = NOBODY;
 
     AntiEntropy(Loop loop, StorePeers peers, LocalObjects local, StoreReplica replica, StoreTuning tuning) {
         this.loop = loop;
@@ -72,7 +78,7 @@ final class AntiEntropy {
     private void pause(Duration left) {
         boolean last = left.compareTo(tuning.passPause().multipliedBy(2)) < 0;
         loop.schedule(last ? left : tuning.passPause(), () -> {
-            if (last || watch.isBehind()) {
+            if (last || (watch.isBehind() && nodeToLeaveOut() == NOBODY)) {
                 startPass();
             } else {
                 pause(left.minus(tuning.passPause()));
@@ -80,14 +86,23 @@ final class AntiEntropy {
         });
     }
 
+    private int nodeToLeaveOut() {
+        int absent = watch.absentFor(tuning.absence());
+        return replica.isCaughtUp() && peers.count() > peers.quorum() && (lastLeftOut == NOBODY || lastLeftOut == absent) ? absent : NOBODY;
+    }
+
     private void startPass() {
         Pass pass = new Pass();
+        lastLeftOut = pass.without == NOBODY ? lastLeftOut : pass.without;
         Runnable compared = watch.beginComparison();
         loop.when(
                 pass.compareAfter("").thenCompose(done -> pass.finish()),
                 done -> {
                     replica.setCaughtUp();
-                    compared.run();
+                    if (pass.without == NOBODY) {
+ compared.run();
+ }
+ lastLeftOut = pass.without;
                     waitingFor = "";
                     replica.raiseFloor(nextFloor);
                     nextFloor = pass.clock;
@@ -109,6 +124,7 @@ final class AntiEntropy {
         /** Otherwise recent entries are left for a later pass, since most are on their way here. */
         final boolean copiesAll = recovering || watch.isBehind();
 
+        final int without = nodeToLeaveOut();
         long clock;
 
         @Nullable
@@ -117,13 +133,17 @@ final class AntiEntropy {
         /** What this pass will have covered. It is fixed by the first pages, before anything is compared. */
         private long reach = -1;
 
+        private final BooleanSupplier isUndisputed = replica.beginPass(without);
+
+        /** Whether every node that is asked leaves out the same one. */
+        private boolean unanimous = true;
+
         private List<Standing> atStart = List.of();
 
         CompletableFuture<Done> compareAfter(String after) {
             Span span = new Span("", after, tuning.pageEntries());
-            return peers.call(peers.self(), new StoreScan(recovering ? run : 0, span, null))
-                    .thenCompose(own -> Futures.all(IntStream.range(0, peers.count())
-                            .mapToObj(node -> node == peers.self() ? completedFuture(own) : scan(node, span, own))
+            return peers.call(peers.self(), new StoreScan(recovering ? run : 0, without, span, null))
+                    .thenCompose(own -> Futures.all(IntStream.range(0, peers.count()).filter(node -> node != without).mapToObj(node -> node == peers.self() ? completedFuture(own) : scan(node, span, own))
                             .toList()))
                     .thenComposeAsync(this::compare, loop);
         }
@@ -135,7 +155,7 @@ final class AntiEntropy {
                     .toList();
             String through = own.truncated() ? own.entries().getLast().key() : null;
             Summary summary = new Summary(peers.self(), through, Summary.digest(shared));
-            return peers.call(node, new StoreScan(recovering ? run : 0, span, summary))
+            return peers.call(node, new StoreScan(recovering ? run : 0, without, span, summary))
                     .thenApply(page -> page.same()
                             ? new Page(page.standing(), page.floor(), shared, page.hollow(), false, true)
                             : page)
@@ -147,26 +167,24 @@ final class AntiEntropy {
 
         private CompletableFuture<Done> compare(List<Page> pages) {
             List<Standing> standings = pages.stream().map(Page::standing).toList();
-            checkCanProceed(standings);
-            if (reach < 0) {
+            checkCanProceed(standings); unanimous &= standings.stream().allMatch(each -> each.leftOut() == without); if (reach < 0) {
                 atStart = standings;
                 clock = standings.stream().mapToLong(Standing::clock).max().orElseThrow();
-                reach = recovering
-                        ? standings.stream().mapToLong(Standing::horizon).max().orElseThrow()
-                        : pages.stream().mapToLong(Page::floor).min().orElseThrow();
+                reach = Math.max(standings.stream().mapToLong(Standing::horizon).max().orElseThrow(),
+ recovering ? 0 : pages.stream().mapToLong(Page::floor).min().orElseThrow());
                 if (recovering) {
                     replica.raiseFloor(clock); // An earlier run may have promised a floor this high.
                 }
             }
-            Page own = pages.get(peers.self());
-            if (pages.stream().filter(Page::same).count() == peers.count() - 1
+            Map<Integer, Page> byNode = new TreeMap<>();
+            pages.forEach(page -> byNode.put(page.standing().node(), page));
+            Page own = requireNonNull(byNode.get(peers.self()));
+            if (pages.stream().filter(Page::same).count() == pages.size() - 1
                     && own.entries().stream().allMatch(KeyVersion::live)) {
                 return own.truncated() ? compareAfter(own.entries().getLast().key()) : Done.now();
             }
-            Map<Integer, Page> byNode = new TreeMap<>();
-            pages.forEach(page -> byNode.put(byNode.size(), page));
-            Comparison comparison = Comparison.of(byNode);
-            Deque<Batch> batches = plan(comparison.rows(), standings);
+            Comparison comparison = Comparison.of(peers, byNode);
+            Deque<Batch> batches = plan(comparison.rows());
             String resumeAfter = comparison.resumeAfter();
             return Futures.all(IntStream.range(0, PARALLEL_COPIES)
                             .mapToObj(lane -> copyAll(batches))
@@ -185,7 +203,7 @@ final class AntiEntropy {
         }
 
         /** Drops what is needless here, and returns what is lacking: each object alone, and the tombstones together. */
-        private Deque<Batch> plan(List<Row> rows, List<Standing> standings) {
+        private Deque<Batch> plan(List<Row> rows) {
             Deque<Batch> batches = new ArrayDeque<>();
             List<KeyVersion> tombstones = new ArrayList<>();
             for (Row row : rows) {
@@ -193,8 +211,11 @@ final class AntiEntropy {
                 if (!peers.holds(peers.self(), newest.key())) {
                     continue;
                 }
-                if (newest.live() ? isRevenant(row, standings) : isSpent(row, standings)) {
-                    local.drop(newest);
+                if (row.isRevenant() || isSpent(row)) {
+                    KeyVersion own = row.byNode().get(peers.self());
+                    if (own != null && own.live() == newest.live()) {
+                        local.drop(own);
+                    }
                 } else if (newest.newerThan(local.get(newest.key())) && (copiesAll || newest.version() <= reach)) {
                     if (newest.live()) {
                         batches.add(new Batch(List.of(newest), row.files() < peers.quorum()));
@@ -212,32 +233,13 @@ final class AntiEntropy {
             return batches;
         }
 
-        /**
-         * Whether an old disk has brought back an object whose tombstone is gone. A witness is one whose inventory is
-         * complete, so a file that vanished makes none.
-         */
-        private boolean isRevenant(Row row, List<Standing> standings) {
-            return witnesses(row, standings) > 0
-                    && row.files() < peers.quorum()
-                    && row.byNode().keySet().stream()
-                            .noneMatch(node ->
-                                    row.hasNewest(node) && standings.get(node).caughtUp());
-        }
-
-        /** Whether a tombstone has done its work: no holder has an older object, or will take one. */
-        private boolean isSpent(Row row, List<Standing> standings) {
-            return row.newest().version() <= local.horizon()
+        /** Whether a tombstone has done its work: no holder but one that is left out has an older object, or will take one. */
+        private boolean isSpent(Row row) {
+            int excused = without != NOBODY && unanimous && peers.holds(without, row.newest().key()) ? 1 : 0;
+            return !row.newest().live()
+                    && row.newest().version() <= local.horizon()
                     && row.byNode().values().stream().noneMatch(KeyVersion::live)
-                    && row.copies() + witnesses(row, standings) == peers.copies();
-        }
-
-        /** The holders that lack the newest entry, and whose horizon says that this is right. */
-        private long witnesses(Row row, List<Standing> standings) {
-            return IntStream.range(0, peers.count())
-                    .filter(node -> peers.holds(node, row.newest().key())
-                            && !row.hasNewest(node)
-                            && standings.get(node).horizon() >= row.newest().version())
-                    .count();
+                    && row.copies() + row.witnesses() + excused == peers.copies();
         }
 
         /** One copy that cannot be made does not hold up the others. */
@@ -280,9 +282,10 @@ final class AntiEntropy {
             if (recovering) {
                 checkNoWriteIsUnknown();
             }
-            return copyFailure != null
-                    ? failedFuture(copyFailure)
-                    : local.raiseHorizon(Math.min(reach, replica.settledFloor()));
+            if (copyFailure != null) {
+                return failedFuture(copyFailure);
+            }
+            return without == NOBODY || (unanimous && isUndisputed.getAsBoolean()) ? replica.raiseHorizon(reach) : Done.now();
         }
     }
 }

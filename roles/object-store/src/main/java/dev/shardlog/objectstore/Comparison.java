@@ -1,5 +1,6 @@
 package dev.shardlog.objectstore;
 
+import dev.shardlog.objectstore.StoreMessages.Standing;
 import dev.shardlog.objectstore.StoreMessages.Page;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,8 +22,17 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
      *
      * @param byNode leaves out the nodes that have nothing
      * @param files how many nodes have a file of the newest entry, and not only the entry
+     * @param witnesses how many holders have no object of the key and lack the newest entry, with a horizon that says that this is right
+     * @param vouchers how many nodes have the newest entry and are caught up
      */
-    record Row(KeyVersion newest, Map<Integer, KeyVersion> byNode, long files) {
+    record Row(KeyVersion newest, Map<Integer, KeyVersion> byNode, long files, long witnesses, long vouchers) {
+        /**
+         * Whether an old disk, or a node that was left out, has brought back an object whose tombstone is gone. Only a node
+         * that has compared itself, or whose inventory is complete, has a horizon. So a file that vanished makes no witness.
+         */
+        boolean isRevenant() {
+            return newest.live() && witnesses > 0 && vouchers < 2;
+        }
         boolean hasNewest(int node) {
             return newest.equals(byNode.get(node));
         }
@@ -32,7 +42,7 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
         }
     }
 
-    static Comparison of(Map<Integer, Page> pages) {
+    static Comparison of(StorePeers peers, Map<Integer, Page> pages) {
         NavigableMap<String, Map<Integer, KeyVersion>> byKey = new TreeMap<>(KeyVersion.KEY_ORDER);
         Map<Integer, Set<String>> hollow = new TreeMap<>();
         String reach = null;
@@ -57,7 +67,18 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
                     .filter(held -> held.getValue().equals(newest)
                             && !hollow.getOrDefault(held.getKey(), Set.of()).contains(newest.key()))
                     .count();
-            rows.add(new Row(newest, byNode, files));
+            long witnesses = 0;
+            long vouchers = 0;
+            for (Map.Entry<Integer, Page> answer : pages.entrySet()) {
+                KeyVersion held = byNode.get(answer.getKey());
+                Standing standing = answer.getValue().standing();
+                if (newest.equals(held)) {
+                    vouchers += standing.caughtUp() ? 1 : 0;
+                } else if ((held == null || !held.live()) && peers.holds(answer.getKey(), newest.key())) {
+                    witnesses += standing.horizon() >= newest.version() ? 1 : 0;
+                }
+            }
+            rows.add(new Row(newest, byNode, files, witnesses, vouchers));
         }
         return new Comparison(rows, reach);
     }

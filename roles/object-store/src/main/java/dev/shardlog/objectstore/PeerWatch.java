@@ -4,8 +4,8 @@ import dev.shardlog.objectstore.StoreMessages.StoreHello;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Knows whether this node may have missed writes. It greets each peer once a second, since on a large store the
@@ -16,7 +16,8 @@ final class PeerWatch {
 
     private final Loop loop;
     private final StorePeers peers;
-    private final NavigableSet<Integer> silent = new TreeSet<>();
+    /** Since when each has been. */
+    private final NavigableMap<Integer, Long> silent = new TreeMap<>();
     private long failures;
     private long failuresMadeGood;
 
@@ -36,10 +37,15 @@ final class PeerWatch {
                             greetLater(node);
                         },
                         failure -> {
-                            silent.add(node);
+                            silent.putIfAbsent(node, loop.nowNs());
                             failed();
                             greetLater(node);
                         }));
+    }
+
+    /** The one peer that is silent, if it has been for so long; otherwise {@link StoreMessages#NOBODY}. */
+    int absentFor(Duration absence) {
+        return silent.size() == 1 && loop.hasElapsed(silent.firstEntry().getValue(), absence) ? silent.firstKey() : StoreMessages.NOBODY;
     }
 
     void failed() {
@@ -59,7 +65,7 @@ final class PeerWatch {
     List<String> problems() {
         if (!silent.isEmpty()) {
             return List.of("cannot reach the object stores at "
-                    + silent.stream().map(peers::address).toList() + ", so objects may lack copies");
+                    + silent.keySet().stream().map(peers::address).toList() + ", so objects may lack copies");
         }
         return isBehind()
                 ? List.of("has yet to compare itself with the other object stores, so it may lack copies")

@@ -230,14 +230,15 @@ final class Quorums {
 
     private CompletableFuture<Comparison> lookUp(List<Integer> nodes, Span span) {
         return vote(nodes, ATTEMPTS, (node, token) -> peers.call(node, new StoreLookup(token, span)))
-                .thenApply(Comparison::of);
+                .thenApply(pages -> Comparison.of(peers, pages));
     }
 
     /**
      * Returns the rows' live entries, once two nodes have every row's newest. A listing needs no contents, so neither a
      * lost object nor a full disk stops it. What is read may be built on, so it must be on two disks.
      */
-    private CompletableFuture<List<KeyVersion>> settle(List<Comparison.Row> rows, boolean needsContents) {
+    private CompletableFuture<List<KeyVersion>> settle(List<Comparison.Row> found, boolean needsContents) {
+        List<Comparison.Row> rows = found.stream().filter(row -> !row.isRevenant()).toList();
         List<KeyVersion> lone = rows.stream()
                 .filter(row -> (needsContents ? row.files() : row.copies()) < peers.quorum())
                 .map(Comparison.Row::newest)

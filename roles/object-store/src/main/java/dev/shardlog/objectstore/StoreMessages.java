@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the store's nodes say to each other. {@link StoreReplica} explains tokens, floors and horizons. */
 final class StoreMessages {
+    /** In place of a node's number. */
+    static final int NOBODY = -1;
+
     private StoreMessages() {}
 
     /** Asks how a node stands. */
@@ -21,6 +24,7 @@ final class StoreMessages {
      * @param nodes how many its list has. Nodes that differ in this would put a key in different places
      * @param blank whether its disk has neither been created nor caught up
      * @param clock the highest version that it has heard of
+     * @param leftOut the absent node that its passes now leave out, or {@link #NOBODY}
      * @param unidentified the versions of its damaged files that may hold an object of which it knows nothing
      */
     record Standing(
@@ -30,8 +34,7 @@ final class StoreMessages {
             boolean caughtUp,
             boolean blank,
             long clock,
-            long horizon,
-            List<Long> unidentified) {}
+            long horizon, int leftOut, List<Long> unidentified) {}
 
     /** Stores one new object, or any number of new tombstones, of one version. */
     @WireName("store.write")
@@ -53,11 +56,12 @@ final class StoreMessages {
      * Asks a node in any state for its entries, on behalf of a peer that compares itself with it.
      *
      * @param recoveringRun names the asker's run if it is not caught up; otherwise 0
+     * @param leftOut the node that the asker does not ask, or {@link #NOBODY}
      * @param own narrows the answer to the asker's keys in a stretch; null from the first release
      */
     @WireName("store.scan")
     record StoreScan(
-            long recoveringRun, Span span, @Nullable Summary own) implements Request<Page> {}
+            long recoveringRun, int leftOut, Span span, @Nullable Summary own) implements Request<Page> {}
 
     /** The first {@code limit} keys that start with {@code prefix} and sort after {@code after}. */
     record Span(String prefix, String after, int limit) {}

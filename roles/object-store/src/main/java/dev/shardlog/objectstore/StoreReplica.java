@@ -1,5 +1,7 @@
 package dev.shardlog.objectstore;
 
+import java.util.function.BooleanSupplier;
+import static dev.shardlog.objectstore.StoreMessages.NOBODY;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.objectstore.StoreMessages.Fetched;
@@ -38,6 +40,10 @@ import java.util.function.Supplier;
  *
  * <p>The <b>horizon</b> is a version that every node's floor had passed before this node copied all that they held. So
  * a key that the {@link Inventory} lacks has no object at or below it, and tombstones that old can go.
+ *
+ * <p>A horizon can also be reached with one absent node <b>left out</b>, if all the others leave it out too. Whatever was on
+ * two disks is among them. What only the absent node has must then never reach them. So while a node leaves another out, it adopts
+ * nothing at or below its floor; and once a peer compares itself with that one again, the passes that are under way count for nothing.
  */
 final class StoreReplica {
     private static final long MAX_PENDING_BYTES = 256 << 20;
@@ -53,6 +59,14 @@ final class StoreReplica {
     private long token;
     private long clock;
     private long floor;
+    /** The horizon that passes have reached, which the inventory may have yet to record. */
+    private long reached;
+
+    /** No object that is unknown here is taken at or below it, except by a pass. */
+    private long bar;
+
+    private int leftOut = NOBODY;
+    private long dissents;
     private boolean caughtUp;
     private List<Long> unidentified = List.of();
 
@@ -76,7 +90,32 @@ final class StoreReplica {
 
     Standing standing() {
         return new Standing(
-                peers.self(), peers.count(), token, caughtUp, local.isBlank(), clock(), local.horizon(), unidentified);
+                peers.self(), peers.count(), token, caughtUp, local.isBlank(), clock(), horizon(), leftOut, unidentified);
+    }
+
+    private long horizon() {
+        return Math.max(reached, local.horizon());
+    }
+
+    /** Begins a pass that leaves this node out, or {@link StoreMessages#NOBODY}. The result says whether all peers' scans since did the same. */
+    BooleanSupplier beginPass(int without) {
+        leftOut = without;
+        raiseFloor(floor);
+        long before = dissents;
+        return () -> dissents == before;
+    }
+
+    /** Raises the horizon at once, and then records it. */
+    CompletableFuture<Done> raiseHorizon(long to) {
+        reached = Math.max(reached, Math.min(to, settledFloor()));
+        bar = Math.max(bar, to);
+        return local.raiseHorizon(reached);
+    }
+
+    private void checkNotBarred(KeyVersion entry) {
+        if (entry.live() && entry.version() <= Math.max(bar, horizon())) {
+            throw Failure.retryable("'" + entry.key() + "' may have been deleted since");
+        }
     }
 
     /** Finds the damaged files that the entries now here do not explain, and tells peers of them until caught up. */
@@ -108,7 +147,7 @@ final class StoreReplica {
     }
 
     void raiseFloor(long to) {
-        floor = Math.max(floor, to);
+        floor = Math.max(floor, to); bar = leftOut == NOBODY ? bar : Math.max(bar, floor);
     }
 
     /** The floor, held below whatever is still on its way to the disk. */
@@ -135,11 +174,7 @@ final class StoreReplica {
     private CompletableFuture<Done> adopt(StoreAdopt adopt) {
         checkToken(adopt.token());
         List<KeyVersion> unknown = lacking(adopt.entries());
-        for (KeyVersion entry : unknown) {
-            if (entry.live() && entry.version() <= local.horizon()) {
-                throw Failure.retryable("'" + entry.key() + "' has been deleted since");
-            }
-        }
+        unknown.forEach(this::checkNotBarred);
         return (adopt.needsContents() ? obtain(lackingContents(adopt.entries()), true) : learn(unknown, true))
                 .thenApply(done -> checkToken(adopt.token()));
     }
@@ -203,6 +238,7 @@ final class StoreReplica {
             if (newer == null) {
                 return local.add(List.of(entry), fetched.bytes(), vital);
             }
+            lacking(List.of(newer)).forEach(this::checkNotBarred);
             return obtain(lackingContents(List.of(newer)), vital);
         });
     }
@@ -258,6 +294,7 @@ final class StoreReplica {
     }
 
     private CompletableFuture<Page> scan(StoreScan scan) {
+ dissents += scan.leftOut() == leftOut ? 0 : 1;
         if (scan.recoveringRun() != 0 && !recentRuns.contains(scan.recoveringRun())) {
             token = loop.random().nextLong();
             recentRuns.add(scan.recoveringRun());

@@ -1,5 +1,8 @@
 package dev.shardlog.objectstore;
 
+import java.util.function.LongFunction;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.objectstore.History.Op;
@@ -22,15 +25,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random requests under random faults. {@code -Dseeds=N} runs more, and {@code -Dseed=N} starts from one. */
 class ChaosTest {
+ private static final StoreTuning IMPATIENT = new StoreTuning(4, Duration.ofMillis(200), Duration.ZERO, 8 << 20, 4096);
     @ParameterizedTest(name = "with disks that rot and fill: {0}")
     @ValueSource(booleans = {false, true})
     void everyHistoryIsLinearizableAndEveryObjectEndsWithAllItsCopies(boolean badDisks) {
+        playSeeds(seed -> new Run(seed, badDisks, false));
+    }
+
+    @Test
+    void soItIsWhenNodesAreAbsentForLongEnoughToBeLeftOut() {
+        playSeeds(seed -> new Run(seed, false, true));
+    }
+
+    private static void playSeeds(LongFunction<Run> runs) {
         long first = Long.getLong("seed", 0);
         long answered = LongStream.range(first, first + Long.getLong("seeds", 60))
                 .parallel()
                 .map(seed -> {
                     try {
-                        return new Run(seed, badDisks).play().answered;
+                        return runs.apply(seed).play().answered;
                     } catch (AssertionError | RuntimeException failed) {
                         throw new AssertionError("seed " + seed + ": " + failed.getMessage(), failed);
                     }
@@ -42,8 +55,7 @@ class ChaosTest {
 
     @Test
     void aSeedReplays() {
-        assertThat(new Run(1, true).play().world.trace())
-                .isEqualTo(new Run(1, true).play().world.trace());
+        assertThat(new Run(1, true, false).play().world.trace()).isEqualTo(new Run(1, true, false).play().world.trace());
     }
 
     private static final class Run {
@@ -52,7 +64,7 @@ class ChaosTest {
         long answered;
         private final RandomGenerator random;
         private final int count;
-        private final boolean badDisks;
+        private final boolean badDisks; private final boolean absences;
         private final Saboteur saboteur;
         private final Map<String, List<Op>> histories = new TreeMap<>();
         private final Map<Integer, SimDisk> saved = new TreeMap<>();
@@ -61,10 +73,10 @@ class ChaosTest {
         private long clock;
         private int lastLoser = -1;
 
-        Run(long seed, boolean badDisks) {
+        Run(long seed, boolean badDisks, boolean absences) { this.absences = absences;
             this.badDisks = badDisks;
             count = new int[] {3, 3, 3, 3, 3, 4, 5, 1, 9}[(int) (seed % 9)];
-            store = new SimStore(seed, count);
+            store = new SimStore(seed, count, absences ? IMPATIENT : SimStore.TUNING);
             world = store.world;
             random = world.random();
             saboteur = new Saboteur(store);
@@ -81,6 +93,9 @@ class ChaosTest {
             }
             for (int fault = 0; fault < 25; fault++) {
                 world.runFor(millis(2000));
+                if (absences && fault % 5 == 0) {
+                    keepAway(random.nextInt(count));
+                }
                 injectFault();
             }
             stopping = true;
@@ -178,6 +193,22 @@ class ChaosTest {
                     failure -> assertThat(failure.isTransient())
                             .as(failure.getMessage())
                             .isTrue());
+        }
+
+        /** It comes back with what it had, either still running or restarted, and sometimes to one peer before the others. */
+        private void keepAway(int node) {
+            String name = SimStore.name(node);
+            int way = random.nextInt(3);
+            Duration away = Duration.ofSeconds(12).plus(millis(6000));
+            for (int peer = 0; peer < count; peer++) {
+                Set<String> link = new HashSet<>(List.of(name, SimStore.name(peer)));
+                Wires.Rule cut = world.wires().drop(sent -> link.equals(new HashSet<>(List.of(sent.from(), sent.to()))));
+                world.after(way == 0 ? away.plus(millis(4000)) : away, cut::lift);
+            }
+            if (way == 1) {
+                store.hosts[node].kill();
+            }
+            world.runFor(away.minus(millis(2000)));
         }
 
         private void injectFault() {

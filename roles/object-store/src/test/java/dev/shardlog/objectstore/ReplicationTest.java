@@ -8,7 +8,7 @@ import dev.shardlog.bucket.Holders;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.testkit.KnownBug;
+
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -57,7 +57,6 @@ class ReplicationTest {
     }
 
     @Test
-    @KnownBug(id = "crash-7", failsWith = "the keys in memory")
     void deletedKeysDoNotPileUpInMemoryWhileANodeIsDown() {
         store.hosts[2].kill();
         int deleted = 20_000;

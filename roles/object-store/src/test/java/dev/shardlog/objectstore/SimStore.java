@@ -18,13 +18,20 @@ import java.util.stream.IntStream;
 
 /** The replicated store in a simulated world. An object's contents follow from its size. */
 final class SimStore {
-    static final StoreTuning TUNING = new StoreTuning(4, Duration.ofMillis(200), 8 << 20, 4096);
+    static final StoreTuning TUNING = new StoreTuning(4, Duration.ofMillis(200), Duration.ofMinutes(1), 8 << 20, 4096);
 
     final World world;
     final SimNode[] hosts;
     final StoreNode[] nodes;
 
+    private final StoreTuning tuning;
+
     SimStore(long seed, int count) {
+        this(seed, count, TUNING);
+    }
+
+    SimStore(long seed, int count, StoreTuning tuning) {
+        this.tuning = tuning;
         world = new World(seed);
         hosts = new SimNode[count];
         nodes = new StoreNode[count];
@@ -68,7 +75,7 @@ final class SimStore {
         hosts[node] = world.start(name(node), disk);
         try {
             nodes[node] =
-                    new StoreNode(hosts[node], hosts[node].network(), hosts[node].network(), disk, all, node, TUNING);
+                    new StoreNode(hosts[node], hosts[node].network(), hosts[node].network(), disk, all, node, tuning);
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }

@@ -1,0 +1,106 @@
+package dev.shardlog.objectstore;
+
+import static dev.shardlog.objectstore.SimStore.name;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.objectstore.StoreMessages.StoreScan;
+import dev.shardlog.objectstore.StoreMessages.StoreWrite;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.Wires;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node is away for so long that the others let their tombstones go, and then comes back with what it had. */
+class AbsenceTest {
+    private static final Duration LONG = SimStore.TUNING.absence().plusSeconds(30);
+
+    private final SimStore store = new SimStore(1, 3);
+    private final World world = store.world;
+
+    private Optional<Integer> get(int node, String key) {
+        return world.await(store.get(node, key));
+    }
+
+    private Wires.Rule deleteWhileNodeTwoIsCutOff() {
+        world.await(store.put(0, "deleted", 10));
+        world.await(store.put(0, "kept", 20));
+        store.settle();
+        Wires.Rule cutOff = world.wires().isolate(name(2));
+        world.await(store.delete(0, List.of("deleted")));
+        world.runFor(LONG);
+        assertThat(store.copies("deleted")).as("entries: only the absent node's").isEqualTo(1);
+        return cutOff;
+    }
+
+    @Test
+    void itsDeletedObjectsAreNotReadEvenBeforeItHasComparedItself() {
+        Wires.Rule cutOff = deleteWhileNodeTwoIsCutOff();
+        Wires.Rule scans = world.wires().drop(sent -> sent.request() instanceof StoreScan);
+        cutOff.lift();
+        store.hosts[1].pause();
+        assertThat(get(2, "deleted")).isEmpty();
+        assertThat(world.await(store.list(2, "")).entries()).extracting(KeyVersion::key).containsExactly("kept");
+
+        store.hosts[1].resume();
+        scans.lift();
+        store.settle();
+        assertThat(store.copies("deleted")).isZero();
+        assertThat(store.copies("kept")).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoTheyReturnBesideAnOldDisk(boolean powerFails) {
+        world.await(store.put(0, "deleted", 10));
+        store.settle();
+        SimDisk old = store.disk(1).copy();
+        Wires.Rule cutOff = deleteWhileNodeTwoIsCutOff();
+        store.restart(1, old);
+        cutOff.lift();
+        if (powerFails) {
+            store.powerCycle();
+        }
+        store.settle();
+        assertThat(store.copies("deleted")).isZero();
+        assertThat(get(1, "kept")).contains(20);
+    }
+
+    @Test
+    void anUnacknowledgedPutThatOnlyItHasDoesNotCostTheObjectBeforeIt() {
+        world.await(store.put(0, "a", 10));
+        store.settle();
+        Wires.Rule writes = world.wires().drop(sent -> sent.request() instanceof StoreWrite);
+        store.hosts[2].detach(store.put(2, "a", 20));
+        world.runFor(Duration.ofMillis(50));
+        Wires.Rule cutOff = world.wires().isolate(name(2));
+        writes.lift();
+        for (int put = 0; put < 3; put++) { // These take the horizon past its version.
+            world.await(store.put(0, "b" + put, 1));
+        }
+        world.runFor(LONG);
+        assertThat(store.nodes[0].local().horizon()).isGreaterThan(store.nodes[2].local().get("a").version());
+
+        cutOff.lift();
+        store.settle();
+        assertThat(get(0, "a")).isPresent();
+        assertThat(store.copies("a")).isEqualTo(3);
+    }
+
+    @Test
+    void aNodeThatOnlyOnePeerCannotReachIsNotLeftOut() {
+        world.wires().drop(sent -> !sent.from().equals(name(1)) && !sent.to().equals(name(1)));
+        world.runFor(LONG);
+        long horizon = store.nodes[0].local().horizon();
+        for (int put = 0; put < 3; put++) {
+            world.await(store.put(1, "a" + put, 1));
+        }
+        world.runFor(LONG);
+        assertThat(store.nodes[0].local().horizon()).isEqualTo(horizon);
+        assertThat(get(0, "a0")).contains(1);
+    }
+}
