@@ -1,5 +1,7 @@
 package dev.shardlog.objectlog;
 
+import dev.shardlog.objectlog.ServiceMessages.UploadInReserve;
+import dev.shardlog.runtime.Done;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -81,6 +83,25 @@ public final class ObjectBackend implements Backend {
     public Loglet loglet(SegmentId segment, Placement placement) {
         require(placement.holders().size() == 1, "a segment in an object log has one holder");
         return new ObjectLoglet(segment, placement.holders().getFirst());
+    }
+
+    /** Only the service knows whether the store is full. */
+    @Override
+    public Optional<Placement> placeIfFull(int shard) {
+        return place(shard);
+    }
+
+    @Override
+    public CompletableFuture<Done> storeInReserve(SegmentId segment, Placement placement, List<Block> blocks) {
+        Placement.Holder holder = placement.holders().getFirst();
+        return registry.servers().stream()
+                .filter(server -> server.holder().equals(holder))
+                .findFirst()
+                .map(server -> network.call(
+                        server.address(),
+                        new UploadInReserve(holder.incarnation(), segment, Block.join(blocks)),
+                        loop.timings().storeRead()))
+                .orElseGet(() -> failedFuture(UploadIntake.over()));
     }
 
     private List<Registry.Server> those(Predicate<ServiceLink> test) {

@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog;
 
+import dev.shardlog.objectlog.ServiceMessages.UploadInReserve;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
@@ -70,6 +71,7 @@ public final class ObjectLog {
         losses = new LostObjects(context);
         intake = newIntake();
         network.serveInParts(UploadBlocks.class, this::append);
+        network.serve(UploadInReserve.class, request -> intakeOf(request.incarnation()).storeInReserve(request));
         network.serve(SealUploads.class, this::seal);
         SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
         network.serve(ReadUploads.class, read -> watched(reader.read(read)));
@@ -135,10 +137,14 @@ public final class ObjectLog {
     }
 
     private CompletableFuture<Progress> append(UploadBlocks request, Consumer<Progress> earlyParts) {
-        if (request.incarnation() != context.presence().incarnation()) {
+        return intakeOf(request.incarnation()).append(request, earlyParts);
+    }
+
+    private UploadIntake intakeOf(long incarnation) {
+        if (incarnation != context.presence().incarnation()) {
             throw UploadIntake.over();
         }
-        return intake().append(request, earlyParts);
+        return intake();
     }
 
     private CompletableFuture<Tail> seal(SealUploads request) {

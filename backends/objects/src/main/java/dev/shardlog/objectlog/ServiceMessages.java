@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog;
 
+import dev.shardlog.runtime.Done;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
@@ -30,6 +31,10 @@ final class ServiceMessages {
      * @param windowBytes how much the sender may have unanswered from now on
      */
     record Progress(long[] durable, long[] sealed, long[] missed, long[] crowded, long windowBytes) {}
+
+    /** Stores all of a segment, though the store is full, and seals it. */
+    @WireName("objects.upload-in-reserve")
+    record UploadInReserve(long incarnation, SegmentId segment, byte[] blocks) implements Request<Done> {}
 
     /** Seals a segment. A service that is not that incarnation asks it, and fences it if it is silent. */
     @WireName("objects.seal-uploads")

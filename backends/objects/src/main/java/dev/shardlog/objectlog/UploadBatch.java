@@ -38,10 +38,20 @@ final class UploadBatch {
     }
 
     private final Map<SegmentId, Part> parts = new LinkedHashMap<>();
-    private int bytes;
+    private final boolean inReserve;
+ private int bytes;
     private int copiesInFlight;
     private long sentAtNs;
     private long firstSentAtNs;
+
+    UploadBatch(boolean inReserve) {
+        this.inReserve = inReserve;
+    }
+
+    /** Whether it may use the space that a full store keeps back. It then shares no object with one that may not. */
+    boolean isInReserve() {
+        return inReserve;
+    }
 
     void add(UploadingSegment segment, Block block) {
         parts.computeIfAbsent(segment.id(), id -> new Part(segment, new ArrayList<>()))

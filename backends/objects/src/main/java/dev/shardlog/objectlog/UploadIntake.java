@@ -1,5 +1,7 @@
 package dev.shardlog.objectlog;
 
+import dev.shardlog.objectlog.ServiceMessages.UploadInReserve;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
@@ -94,6 +96,25 @@ final class UploadIntake implements Uploader.Listener {
         if (uploader.freeBytes() <= -marginBytes || waitingBlocks >= MAX_WAITING_BLOCKS) {
             throw new Failure(Failure.Kind.OVERLOADED, "the object-log service has too much waiting for the store");
         }
+        return take(request, false, earlyParts);
+    }
+
+    /** It passes the queue, which a full store has filled. Senders bound these, and each is given up when it is answered. */
+    CompletableFuture<Done> storeInReserve(UploadInReserve request) {
+        if (!uploader.isRefused()) {
+            throw Failure.retryable("the object store is not known to be full");
+        }
+        int patienceMillis = (int) loop.timings().storeRead().dividedBy(2).toMillis();
+        return take(new UploadBlocks(incarnation, 0, request.blocks(), List.of(), patienceMillis), true, part -> {})
+                .thenApply(progress -> {
+                    if (seal(request.segment()) < Block.split(request.blocks()).getLast().nextOffset()) {
+                        throw Failure.unknown("the object store has not taken segment " + request.segment());
+                    }
+                    return Done.DONE;
+                });
+    }
+
+    private CompletableFuture<Progress> take(UploadBlocks request, boolean inReserve, Consumer<Progress> earlyParts) {
         List<Block> blocks = Block.split(request.blocks());
         Waiting append = new Waiting(request, blocks.size(), earlyParts);
         for (int index = 0; index < blocks.size(); index++) {
@@ -101,7 +122,7 @@ final class UploadIntake implements Uploader.Listener {
             UploadingSegment segment = segment(block.segment());
             if (!segment.sealed() && block.offset() == segment.accepted()) {
                 segment.accept(block);
-                uploader.add(segment, block);
+                uploader.add(segment, block, inReserve);
             }
             append.owners[index] = segment;
             append.nextOffsets[index] = block.nextOffset();

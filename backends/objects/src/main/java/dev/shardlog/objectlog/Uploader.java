@@ -70,6 +70,7 @@ final class Uploader {
     private long awaitsSinceNs;
     private boolean probing;
     private boolean doubted;
+ private boolean refused;
 
     Uploader(ServiceContext context, ObjectIndex catalog, Fetcher fetcher, Fences fences, Listener listener) {
         this.context = context;
@@ -97,9 +98,14 @@ final class Uploader {
         return awaitsStore && loop.hasElapsed(awaitsSinceNs, STALL);
     }
 
-    void add(UploadingSegment segment, Block block) {
-        if (filling == null || filling.bytes() >= tuning.objectBytes()) {
-            filling = new UploadBatch();
+    /** Whether the store has refused an ordinary upload for lack of room, or as too much, and taken none since. */
+    boolean isRefused() {
+        return refused;
+    }
+
+    void add(UploadingSegment segment, Block block, boolean inReserve) {
+        if (filling == null || filling.bytes() >= tuning.objectBytes() || filling.isInReserve() != inReserve) {
+            filling = new UploadBatch(inReserve);
             unconfirmed.add(filling);
         }
         filling.add(segment, block);
@@ -157,9 +163,19 @@ final class Uploader {
         Table empty = new Table(lastInReach(), List.of());
         nextSequence = empty.sequence() + 1;
         loop.when(
-                context.bucket().put(Keys.shared(catalog.incarnation(), empty.sequence()), empty.allocateObject()),
+                putOnce(Keys.shared(catalog.incarnation(), empty.sequence()), empty.allocateObject(), needsReserve()),
                 done -> stored(empty),
                 failure -> {});
+    }
+
+    private boolean needsReserve() {
+        return unconfirmed.stream().anyMatch(UploadBatch::isInReserve);
+    }
+
+    private CompletableFuture<Done> putOnce(String key, byte[] object, boolean inReserve) {
+        return inReserve
+                ? context.bucket().putInReserve(key, object)
+                : context.bucket().put(key, object).whenComplete((done, error) -> refused = error != null && (refused || Failure.of(error).kind() == Failure.Kind.OVERLOADED));
     }
 
     private StoredObject stored(Table table) {
@@ -199,7 +215,9 @@ final class Uploader {
         long mostBytes = window.bytes() < tuning.shareBytes()
                 ? Math.min(tuning.objectBytes(), window.bytes())
                 : tuning.objectBytes();
-        for (UploadBatch batch : unconfirmed) {
+        boolean inReserve = needsReserve();
+        List<UploadBatch> eligible = unconfirmed.stream().filter(batch -> batch.isInReserve() == inReserve).toList();
+        for (UploadBatch batch : eligible) {
             if (batch.copiesInFlight() == 0 && bytes < mostBytes) {
                 cargo.add(batch);
                 bytes += batch.bytes();
@@ -207,7 +225,7 @@ final class Uploader {
         }
         hedging.sentNew(bytes, loop.nowNs());
         boolean rides = !cargo.isEmpty() && hedging.ridesTwice(context.liveServices());
-        for (UploadBatch batch : unconfirmed) {
+        for (UploadBatch batch : eligible) {
             if (bytes + batch.bytes() <= mostBytes
                     && ((rides && batch.copiesInFlight() == 1)
                             || (isOverdue(batch)
@@ -252,7 +270,7 @@ final class Uploader {
 
     private void put(Table table, byte[] object, int puts, List<UploadBatch> cargo) {
         awaitStore();
-        CompletableFuture<Boolean> fenced = race(Keys.shared(catalog.incarnation(), table.sequence()), object, puts)
+        CompletableFuture<Boolean> fenced = race(Keys.shared(catalog.incarnation(), table.sequence()), object, puts, cargo.getFirst().isInReserve())
                 .thenCompose(done -> {
                     storeAnswered();
                     StoredObject stored = stored(table);
@@ -293,7 +311,7 @@ final class Uploader {
     }
 
     /** Puts the same key several times at once. The first success counts, and only one object is left stored. */
-    private CompletableFuture<Done> race(String key, byte[] object, int puts) {
+    private CompletableFuture<Done> race(String key, byte[] object, int puts, boolean inReserve) {
         CompletableFuture<Done> first = new CompletableFuture<>();
         long startNs = loop.nowNs();
         long quickBytes = window.quickBytes();
@@ -301,8 +319,7 @@ final class Uploader {
         uploadingBytes += object.length;
         List<CompletableFuture<Done>> all = new ArrayList<>();
         for (int put = 0; put < puts; put++) {
-            all.add(context.bucket()
-                    .put(key, object)
+            all.add(putOnce(key, object, inReserve)
                     .whenComplete((done, error) -> hedging.putTook(loop.nowNs() - startNs)));
             loop.when(all.getLast(), first::complete, failure -> {});
         }

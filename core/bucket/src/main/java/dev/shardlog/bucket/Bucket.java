@@ -44,6 +44,11 @@ public interface Bucket {
 
     CompletableFuture<Done> put(String key, byte[] contents);
 
+    /** A put that cleanup waits for. A full store takes it if it keeps space back for that, as the bundled one does. */
+    default CompletableFuture<Done> putInReserve(String key, byte[] contents) {
+        return put(key, contents);
+    }
+
     /** Empty only if the store says that there is no such key. */
     CompletableFuture<Optional<byte[]>> get(String key);
 

@@ -113,11 +113,20 @@ public final class CheckedBucket implements Bucket {
 
     @Override
     public CompletableFuture<Done> put(String key, byte[] contents) {
+        return putBy(key, () -> store.put(key, contents));
+    }
+
+    @Override
+    public CompletableFuture<Done> putInReserve(String key, byte[] contents) {
+        return putBy(key, () -> store.putInReserve(key, contents));
+    }
+
+    private CompletableFuture<Done> putBy(String key, Supplier<CompletableFuture<Done>> put) {
         return ifProved(() -> key.startsWith(use.dataPrefix())
-                ? store.put(key, contents)
+                ? put.get()
                         .thenCombine(renewLabelOnce(), (stored, waited) -> stored)
                         .thenCompose(stored -> ifProved(Done::now))
-                : store.put(key, contents));
+                : put.get());
     }
 
     /** Slow metadata must delay no write, so this completes after a moment in any case, while the renewal goes on. */

@@ -1,5 +1,6 @@
 package dev.shardlog.bucket;
 
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.runtime.Bytes;
@@ -35,6 +36,9 @@ import software.amazon.awssdk.services.s3.model.S3Error;
 public final class S3Bucket implements Bucket, AutoCloseable {
     /** The largest object that the bundled store takes. */
     public static final int MAX_OBJECT_BYTES = 64 << 20;
+
+    /** The name of the user metadata that marks a {@link #putInReserve}. Other stores just keep it. */
+    public static final String RESERVE = "shardlog-reserve";
 
     public static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -143,17 +147,21 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     @Override
     public CompletableFuture<Done> put(String key, byte[] contents) {
-        return putAt(steering.chooseForPut(root + key, loop.nowNs()), key, contents);
+        return putAt(steering.chooseForPut(root + key, loop.nowNs()), key, contents, Map.of());
     }
 
-    private CompletableFuture<Done> putAt(int endpoint, String key, byte[] contents) {
+    @Override
+    public CompletableFuture<Done> putInReserve(String key, byte[] contents) {
+        return putAt(steering.chooseForPut(root + key, loop.nowNs()), key, contents, Map.of(RESERVE, "true"));
+    }
+
+    private CompletableFuture<Done> putAt(int endpoint, String key, byte[] contents, Map<String, String> metadata) {
         return call(
                 uploads,
                 endpoint,
                 s3 -> s3.putObject(
                                 put -> put.bucket(config.name())
-                                        .key(root + key)
-                                        .checksumCRC32C(checksumHeader(Bytes.crc32c(contents, 0, contents.length))),
+                                        .key(root + key).metadata(metadata).checksumCRC32C(checksumHeader(Bytes.crc32c(contents, 0, contents.length))),
                                 AsyncRequestBody.fromBytesUnsafe(contents))
                         .thenApply(this::acknowledge));
     }
@@ -361,7 +369,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
         @Override
         public CompletableFuture<Done> put(String key, byte[] contents) {
-            return putAt(endpoint, key, contents);
+            return putAt(endpoint, key, contents, Map.of());
         }
 
         @Override

@@ -1,5 +1,9 @@
 package dev.shardlog.loglet;
 
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Done;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import java.util.Optional;
 
 /** A node's handle on one backend. It lives on the node's loop. */
@@ -12,4 +16,17 @@ public interface Backend {
     Optional<Placement> place(int shard);
 
     Loglet loglet(SegmentId segment, Placement placement);
+
+    /** Where {@link #storeInReserve} is worth a try, since appends may be failing only for lack of space. */
+    default Optional<Placement> placeIfFull(int shard) {
+        return Optional.empty();
+    }
+
+    /**
+     * Makes a small segment durable, whole and in place of {@link Loglet#open}, in the space that a full backend keeps back. Cleanup
+     * can free a shard's last segment only once another holds its checkpoint.
+     */
+    default CompletableFuture<Done> storeInReserve(SegmentId segment, Placement placement, List<Block> blocks) {
+        return CompletableFuture.failedFuture(Failure.retryable("this backend keeps no space back"));
+    }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The log's uploads stop a tenth short of the reserve, since cleanup may need a snapshot or a pack first.
  *   <li>Other objects stop at the reserve.
- *   <li>A copy that an object cannot do without may use half of the reserve.
+ *   <li>A copy that an object cannot do without, or an upload that cleanup waits for, may use half of the reserve.
  *   <li>The inventory may use three quarters.
  *   <li>Tombstones may use all. If another program has taken it, a spare file makes way for them.
  * </ol>

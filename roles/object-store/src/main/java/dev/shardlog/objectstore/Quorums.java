@@ -78,9 +78,14 @@ final class Quorums {
      * writing them, and spares three disks.
      */
     CompletableFuture<KeyVersion> put(String key, byte[] contents, int checksum) {
+        return put(key, contents, checksum, false);
+    }
+
+    /** A {@code vital} object may use the disks' reserve. */
+    CompletableFuture<KeyVersion> put(String key, byte[] contents, int checksum, boolean vital) {
         Put earlier = putting.get(key);
         if (earlier == null && !isHere.test(key)) {
-            CompletableFuture<KeyVersion> first = write(key, contents, checksum);
+            CompletableFuture<KeyVersion> first = write(key, contents, checksum, vital);
             putting.put(key, new Put(contents, first));
             return first.whenComplete((entry, error) -> putting.remove(key));
         }
@@ -90,8 +95,8 @@ final class Quorums {
                 .thenCompose(found -> found.filter(
                                 held -> held.size() == contents.length && held.checksum() == checksum)
                         .map(held -> hasContents(held, contents, earlier)
-                                .thenCompose(same -> same ? completedFuture(held) : write(key, contents, checksum)))
-                        .orElseGet(() -> write(key, contents, checksum)));
+                                .thenCompose(same -> same ? completedFuture(held) : write(key, contents, checksum, vital)))
+                        .orElseGet(() -> write(key, contents, checksum, vital)));
     }
 
     private Optional<KeyVersion> asIfAbsent(Throwable error) {
@@ -113,25 +118,25 @@ final class Quorums {
     }
 
     /** Bulk objects go one at a time, since a burst of them would take the network and the disks from the log. */
-    private CompletableFuture<KeyVersion> write(String key, byte[] contents, int checksum) {
+    private CompletableFuture<KeyVersion> write(String key, byte[] contents, int checksum, boolean vital) {
         if (!KeyVersion.isBulk(key, contents.length)) {
-            return writeNow(key, contents, checksum);
+            return writeNow(key, contents, checksum, vital);
         }
         long queuedNs = loop.nowNs();
         CompletableFuture<KeyVersion> written = bulkTurn.thenComposeAsync(
                 turn -> loop.hasElapsed(queuedNs, LONGEST_QUEUE)
                         ? failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many large objects are waiting"))
-                        : writeNow(key, contents, checksum),
+                        : writeNow(key, contents, checksum, vital),
                 loop);
         bulkTurn = written.handle((entry, error) -> Done.DONE);
         return written;
     }
 
-    private CompletableFuture<KeyVersion> writeNow(String key, byte[] contents, int checksum) {
+    private CompletableFuture<KeyVersion> writeNow(String key, byte[] contents, int checksum, boolean vital) {
         return drawVersion(List.of(key)).thenCompose(version -> {
             KeyVersion entry = new KeyVersion(
                     key, version, contents.length, checksum, KeyVersion.crc32(contents), loop.wallMicros() / 1000);
-            return spread(List.of(entry), (token, held) -> new StoreWrite(token, held, contents))
+            return spread(List.of(entry), (token, held) -> new StoreWrite(token, held, contents, vital))
                     .thenApply(done -> entry);
         });
     }
@@ -142,7 +147,7 @@ final class Quorums {
                         keys.stream()
                                 .map(key -> KeyVersion.tombstone(key, version))
                                 .toList(),
-                        (token, held) -> new StoreWrite(token, held, new byte[0])));
+                        (token, held) -> new StoreWrite(token, held, new byte[0], true)));
     }
 
     /** Reads the range that {@code choose} picks, given the object's size. */

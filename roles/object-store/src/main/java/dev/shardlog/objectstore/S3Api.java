@@ -138,7 +138,7 @@ final class S3Api implements HttpServer.Handler {
         if (claimed != null && !claimed.equals(S3Bucket.checksumHeader(checksum))) {
             throw new Refusal(400, "BadDigest", "the body does not match its CRC32C");
         }
-        return store.put(key, call.body(), checksum)
+        return store.put(key, call.body(), checksum, call.headers().contains("x-amz-meta-" + S3Bucket.RESERVE))
                 .thenApply(entry -> new Reply(200, Map.of("ETag", tag(entry)), EMPTY));
     }
 

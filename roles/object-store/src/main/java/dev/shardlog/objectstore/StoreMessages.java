@@ -36,9 +36,9 @@ final class StoreMessages {
             long clock,
             long horizon, int leftOut, List<Long> unidentified) {}
 
-    /** Stores one new object, or any number of new tombstones, of one version. */
+    /** Stores one new object, or any number of new tombstones, of one version. A {@code vital} one may use the reserve. */
     @WireName("store.write")
-    record StoreWrite(long token, List<KeyVersion> entries, byte[] contents) implements Request<Done> {}
+    record StoreWrite(long token, List<KeyVersion> entries, byte[] contents, boolean vital) implements Request<Done> {}
 
     /**
      * Makes a node hold these entries or newer ones, fetching the objects that it lacks.

@@ -167,7 +167,7 @@ final class StoreReplica {
         if (!lacking.isEmpty() && version <= floor) {
             throw Failure.retryable("the write took too long to reach a node");
         }
-        return store(lacking, () -> local.add(lacking, write.contents(), false))
+        return store(lacking, () -> local.add(lacking, write.contents(), write.vital()))
                 .thenApply(done -> checkToken(write.token()));
     }
 

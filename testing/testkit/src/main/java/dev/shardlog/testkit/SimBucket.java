@@ -82,7 +82,8 @@ public final class SimBucket {
     private final long[] counts = new long[Verb.values().length];
     private final Set<String> damagedKeys = new HashSet<>();
     private long putBytes;
-    private long linkBytesPerSecond;
+    private long capacityBytes = Long.MAX_VALUE;
+ private long linkBytesPerSecond;
     private int putsOnLink;
     private Speed speed = Speed.LOCAL;
     private double errors;
@@ -117,6 +118,15 @@ public final class SimBucket {
 
     public void setSpeed(Speed speed) {
         this.speed = speed;
+    }
+
+    /** While it holds so much, it refuses the object log's uploads, as the bundled store does, except those for the reserve. */
+    public void setCapacity(long bytes) {
+        capacityBytes = bytes;
+    }
+
+    public long storedBytes() {
+        return objects.values().stream().mapToLong(object -> object.length).sum();
     }
 
     /** Makes puts share a link equally. */
@@ -272,6 +282,16 @@ public final class SimBucket {
 
         @Override
         public CompletableFuture<Done> put(String key, byte[] contents) {
+            if (capacityBytes < Long.MAX_VALUE && key.startsWith("log/shared/") && storedBytes() + contents.length > capacityBytes) {
+                return node.sleep(Duration.ofMillis(2)).thenApply(woken -> {
+                    throw new Failure(Failure.Kind.OVERLOADED, "the store is full");
+                });
+            }
+            return putInReserve(key, contents);
+        }
+
+        @Override
+        public CompletableFuture<Done> putInReserve(String key, byte[] contents) {
             putBytes += contents.length;
             return send(Verb.PUT, key, speed.put(), contents.length, () -> {
                 byte[] earlier = objects.put(root + key, contents);
