@@ -3,7 +3,7 @@ package dev.shardlog.objectlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Registry;
-import dev.shardlog.testkit.KnownBug;
+
 import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;
 import java.util.List;
@@ -73,7 +73,6 @@ class FailingCallsTest {
     }
 
     @Test
-    @KnownBug(id = "hang-6", failsWith = "a pack, over a narrow link")
     void aPackGetsThroughALinkThatIsTooNarrowForItsTimeout() {
         Scene narrow = new Scene(1, ObjectTuning.DEFAULT);
         TestAppender busy = narrow.open(0);

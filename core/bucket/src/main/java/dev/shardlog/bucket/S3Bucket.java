@@ -40,6 +40,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     /** The name of the user metadata that marks a {@link #putInReserve}. Other stores just keep it. */
     public static final String RESERVE = "shardlog-reserve";
 
+    /** For a call that moves little, or has stopped moving. */
     public static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     /** The way to an endpoint, where a test cluster may lose calls. It is used on the loop. */
@@ -53,6 +54,9 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(S3Bucket.class);
     private static final int MAX_CALLS = 1024;
+
+    /** Until then a get goes on while its bytes keep coming. */
+    private static final Duration LONGEST_GET = Duration.ofMinutes(20);
 
     private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
     private static final Duration LONGEST_PROBATION = Duration.ofSeconds(4);
@@ -72,7 +76,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private final Route route;
     private final EndpointSelector steering;
     private final PeerHealth<Integer> health;
-    private final CallPool general;
+    private final PutPatience patience;
+ private final CallPool general;
     private volatile CallPool uploads;
 
     private String lastComplaint = "";
@@ -90,7 +95,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     public S3Bucket(Loop loop, BucketConfig config, String cluster, Duration timeout, Route route) {
         this.timeout = timeout;
-        this.route = route;
+        this.route = route; this.patience = new PutPatience(loop, timeout);
         this.loop = loop;
         this.config = config;
         this.root = cluster + "/";
@@ -156,14 +161,14 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     private CompletableFuture<Done> putAt(int endpoint, String key, byte[] contents, Map<String, String> metadata) {
-        return call(
+        return patience.run(contents.length, allowed -> call(
                 uploads,
                 endpoint,
                 s3 -> s3.putObject(
-                                put -> put.bucket(config.name())
+                                put -> put.overrideConfiguration(sdk -> sdk.apiCallTimeout(allowed)).bucket(config.name())
                                         .key(root + key).metadata(metadata).checksumCRC32C(checksumHeader(Bytes.crc32c(contents, 0, contents.length))),
                                 AsyncRequestBody.fromBytesUnsafe(contents))
-                        .thenApply(this::acknowledge));
+                        .thenApply(this::acknowledge)));
     }
 
     /** The SDK takes any 200 for success. A store that has stored an object answers with its tag, and with no body. */
@@ -199,15 +204,17 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     private CompletableFuture<Optional<byte[]>> fetch(int endpoint, String key, @Nullable String range) {
+        WholeBody body = new WholeBody();
+        body.watch(loop, timeout);
         return call(
                 general,
                 endpoint,
-                s3 -> s3.getObject(
-                                get -> get.bucket(config.name()).key(root + key).range(range), new WholeBody())
+                s3 -> body.failedWhenStalled(s3.getObject(
+                                get -> get.overrideConfiguration(sdk -> sdk.apiCallTimeout(LONGEST_GET)).bucket(config.name()).key(root + key).range(range), body))
                         .thenApply(Optional::of)
                         .exceptionallyCompose(error -> S3Errors.isAbsentKey(S3Errors.unwrap(error))
                                 ? CompletableFuture.completedFuture(Optional.empty())
-                                : failedFuture(error)));
+                                : failedFuture(error))).whenComplete((found, error) -> body.unwatch());
     }
 
     @Override
@@ -335,8 +342,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         boolean healthy = cause == null || !S3Errors.blamesEndpoint(cause);
         steering.ended(endpoint, healthy);
         if (healthy) {
-            verdict.complete(Done.DONE);
-        } else {
+            verdict.complete(Done.DONE); patience.answered(); } else {
             verdict.completeExceptionally(Failure.unknown(String.valueOf(cause)));
         }
         if (cause == null) {

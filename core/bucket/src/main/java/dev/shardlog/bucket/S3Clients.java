@@ -52,6 +52,8 @@ final class S3Clients implements AutoCloseable {
                 .eventLoopGroup(io)
                 .maxConcurrency(maxConnections)
                 .connectionTimeout(Duration.ofSeconds(2))
+                .readTimeout(Duration.ZERO) // None: each call has its own.
+                .writeTimeout(Duration.ZERO)
                 .build();
         clients = config.endpoints().stream()
                 .map(endpoint -> build(config, endpoint, timeout))

@@ -1,5 +1,10 @@
 package dev.shardlog.bucket;
 
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Failure;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -17,8 +22,34 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 final class WholeBody implements AsyncResponseTransformer<GetObjectResponse, byte[]>, Subscriber<ByteBuffer> {
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private byte[] body = new byte[0];
-    private int filled;
+    private volatile int filled;
+ private final CompletableFuture<Done> stalled = new CompletableFuture<>();
+ private Loop.@Nullable Timer watch;
     private long announced = -1;
+
+    /** Gives the get up when no byte has come for a whole period. It belongs to the loop, as {@link #unwatch} does. */
+    void watch(Loop loop, Duration period) {
+        int before = filled;
+        watch = loop.schedule(period, () -> {
+            if (filled == before) {
+                stalled.complete(Done.DONE);
+            } else {
+                watch(loop, period);
+            }
+        });
+    }
+
+    void unwatch() {
+        if (watch != null) {
+            watch.cancel();
+        }
+    }
+
+    /** Returns the SDK's future of this get. Failing that closes its connection. */
+    CompletableFuture<byte[]> failedWhenStalled(CompletableFuture<byte[]> get) {
+        var _ = stalled.thenRun(() -> get.completeExceptionally(new TimeoutException("no byte of the object came in time")));
+        return get;
+    }
 
     @Override
     public CompletableFuture<byte[]> prepare() {
@@ -53,8 +84,9 @@ final class WholeBody implements AsyncResponseTransformer<GetObjectResponse, byt
         if (length > body.length - filled) {
             body = Arrays.copyOf(body, Math.max(filled + length, 2 * body.length));
         }
-        piece.get(body, filled, length);
-        filled += length;
+        int at = filled;
+        piece.get(body, at, length);
+        filled = at + length;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.shardlog.testkit;
 
+import dev.shardlog.bucket.PutPatience;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * list late, send empty pages, and damage or lose objects.
  */
 public final class SimBucket {
-    /** How long a caller waits for an answer. */
+    /** How long a caller waits for an answer. For a large put, the S3 client's {@link PutPatience} adds to it. */
     public static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     /** A token is one of these, and then the key to go on after. */
@@ -274,10 +275,11 @@ public final class SimBucket {
     private final class View implements Bucket {
         private final SimNode node;
         private final String root;
+ private final PutPatience patience;
 
         View(SimNode node, String root) {
             this.node = node;
-            this.root = root;
+            this.root = root; this.patience = new PutPatience(node, TIMEOUT);
         }
 
         @Override
@@ -293,7 +295,7 @@ public final class SimBucket {
         @Override
         public CompletableFuture<Done> putInReserve(String key, byte[] contents) {
             putBytes += contents.length;
-            return send(Verb.PUT, key, speed.put(), contents.length, () -> {
+            return patience.run(contents.length, allowed -> send(Verb.PUT, key, speed.put(), contents.length, allowed, () -> {
                 byte[] earlier = objects.put(root + key, contents);
                 storedAtNs.putIfAbsent(root + key, world.nowNs());
                 if (earlier == null && listedUntilNs.remove(root + key) == null && mostListingLag.isPositive()) {
@@ -303,7 +305,7 @@ public final class SimBucket {
                     world.fail(node.name(), new IllegalStateException(key + " was put with two contents"));
                 }
                 return Done.DONE;
-            });
+            }));
         }
 
         @Override
@@ -319,9 +321,7 @@ public final class SimBucket {
             return send(
                     Verb.GET,
                     key,
-                    speed.get(),
-                    bytes,
-                    () -> Optional.ofNullable(objects.get(root + key)).map(all -> {
+                    speed.get(), bytes, TIMEOUT, () -> Optional.ofNullable(objects.get(root + key)).map(all -> {
                         require(
                                 offset == 0 || offset < all.length || damagedKeys.contains(root + key),
                                 "a range starts inside its object");
@@ -331,7 +331,7 @@ public final class SimBucket {
 
         @Override
         public CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token) {
-            return send(Verb.LIST, prefix, speed.list(), 0, () -> {
+            return send(Verb.LIST, prefix, speed.list(), 0, TIMEOUT, () -> {
                 String after = token == null ? root + startAfter : token.substring(1);
                 if ((token == null || token.startsWith(AFTER_KEYS)) && happens(emptyPages)) {
                     return new Listing(List.of(), AFTER_NO_KEYS + after);
@@ -351,7 +351,7 @@ public final class SimBucket {
         public CompletableFuture<Done> delete(List<String> keys) {
             require(!keys.isEmpty() && keys.size() <= 1000, "a delete names 1 to 1,000 keys");
             List<String> doomed = List.copyOf(keys);
-            return send(Verb.DELETE, doomed.getFirst(), speed.put(), 0, () -> {
+            return send(Verb.DELETE, doomed.getFirst(), speed.put(), 0, TIMEOUT, () -> {
                 doomed.forEach(key -> remove(root + key));
                 return Done.DONE;
             });
@@ -364,13 +364,12 @@ public final class SimBucket {
                             all, (int) Math.min(all.length, offset), (int) Math.min(all.length, offset + length));
         }
 
-        private <T> CompletableFuture<T> send(Verb verb, String key, Latency latency, long bytes, Supplier<T> action) {
+        private <T> CompletableFuture<T> send(Verb verb, String key, Latency latency, long bytes, Duration timeout, Supplier<T> action) {
             counts[ordinal(verb)]++;
             node.cpu().chargeBucketCall(bytes);
             Call call = new Call(node.name(), verb, key);
             CompletableFuture<T> result = new CompletableFuture<>();
-            Loop.Timer timer = node.schedule(
-                    TIMEOUT, () -> result.completeExceptionally(Failure.unknown("the store did not answer in time")));
+            Loop.Timer timer = node.schedule(timeout, () -> result.completeExceptionally(Failure.unknown("the store did not answer in time")));
             RandomGenerator random = world.random();
             long totalNs = (long) ((latency.drawMs(random) + speed.extraMsPerMib() * bytes / (1 << 20)) * 1e6);
             boolean refused = refuses(call);
@@ -402,7 +401,7 @@ public final class SimBucket {
                                             replyHolds,
                                             () -> node.schedule(Duration.ofNanos(totalNs - actsAtNs), () -> {
                                                 timer.cancel();
-                                                result.complete(answer);
+                                                patience.answered(); result.complete(answer);
                                             }));
                                 }
                             })));
