@@ -173,7 +173,7 @@ final class BucketScan {
                 : bridged;
         Optional<String> damage = mayHideTail(segment);
         if (damage.isPresent()) {
-            throw Failure.unknown("the end of segment " + segment + " may lie in " + damage.get());
+            throw Failure.unknown("the end of segment " + segment + " may lie in " + damage.get() + "; restore that object, or delete it to accept the loss of whatever only it held");
         }
         if (tail < leastTail(segment)) {
             throw Failure.unknown("segment " + segment + " was stored up to " + leastTail(segment)
@@ -189,13 +189,13 @@ final class BucketScan {
                 watermark.get().tail(segment, catalog.spans(segment)));
     }
 
-    /** Describes an unreadable object that may hold blocks beyond those found. */
+    /** Describes an unreadable object that may hold blocks beyond those found, and beyond those that the watermark names. */
     private Optional<String> mayHideTail(SegmentId segment) {
         unreadable.keySet().removeIf(catalog::knows);
         return unreadable.isEmpty()
                 ? Optional.empty()
                 : Optional.ofNullable(
-                                unreadable.higherEntry(catalog.extents(segment).nothingBeyondTailUpTo()))
+                                unreadable.higherEntry(Math.max(catalog.extents(segment).nothingBeyondTailUpTo(), watermark.get().accountsBelow() - 1)))
                         .map(Map.Entry::getValue);
     }
 

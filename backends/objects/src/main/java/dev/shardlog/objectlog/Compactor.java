@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog;
 
+import dev.shardlog.runtime.MemoryQueue;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Fate;
@@ -47,6 +48,9 @@ final class Compactor {
     private final ServiceContext context;
     private final Loop loop;
     private final BucketQueue reads;
+    /** A range also has the gaps between its sources, so a round's ranges can be far larger than its packs. */
+    private final MemoryQueue reading;
+
     private final VerifiedPuts puts;
     private final PackSweeper sweeper;
     private final PackFinder packs;
@@ -65,7 +69,7 @@ final class Compactor {
         this.deferred = deferred;
         this.context = context;
         this.loop = context.loop();
-        this.reads = context.lane(64);
+        this.reads = context.lane(64); this.reading = new MemoryQueue(loop, context.tuning().shareBytes());
         this.puts = new VerifiedPuts(loop, context.lane(2 * MAX_PACKS_PER_ROUND), context.copier());
         this.sweeper = sweeper;
         this.packs = new PackFinder(reads);
@@ -160,8 +164,14 @@ final class Compactor {
     private CompletableFuture<?> copy(ObjectIndex catalog, List<Source> sources) {
         Extent first = sources.getFirst().extent();
         Extent last = sources.getLast().extent();
+        int bytes = last.at() + last.bytes() - first.at();
+        return reading.take(bytes).thenCompose(room -> copy(catalog, sources, bytes).whenComplete((done, error) -> room.release()));
+    }
+
+    private CompletableFuture<Done> copy(ObjectIndex catalog, List<Source> sources, int bytes) {
+        Extent first = sources.getFirst().extent();
         StoredObject object = first.object();
-        return reads.get(object.key, first.at(), last.at() + last.bytes() - first.at())
+        return reads.get(object.key, first.at(), bytes)
                 .thenCompose(range -> {
                     if (range.isEmpty()) {
                         object.missing = true;

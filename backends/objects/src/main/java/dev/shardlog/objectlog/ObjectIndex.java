@@ -40,7 +40,8 @@ final class ObjectIndex {
     private final NavigableSet<Long> deleted = new TreeSet<>();
 
     private long highestSequence = -1;
-    private long runs;
+    private long settled;
+ private long runs;
     private boolean hasNewWindows;
 
     ObjectIndex(long incarnation) {
@@ -78,6 +79,15 @@ final class ObjectIndex {
     /** The highest that was ever added, or -1. */
     long highestSequence() {
         return highestSequence;
+    }
+
+    /** Every object below this sequence has been added, or will confirm nothing. Only the incarnation's own service knows; otherwise it is 0. */
+    long settled() {
+        return settled;
+    }
+
+    void settleBelow(long sequence) {
+        settled = sequence;
     }
 
     /** Those of every copy. */

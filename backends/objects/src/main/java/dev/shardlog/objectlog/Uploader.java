@@ -1,5 +1,7 @@
 package dev.shardlog.objectlog;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
@@ -51,7 +53,8 @@ final class Uploader {
     private final Hedging hedging;
     private final UploadWindow window;
     private final Set<UploadBatch> unconfirmed = new LinkedHashSet<>();
-    private final DirectoryWriter directories;
+    private final NavigableSet<Long> unsettled = new TreeSet<>();
+ private final DirectoryWriter directories;
     private @Nullable UploadBatch filling;
     private long unconfirmedBytes;
 
@@ -269,8 +272,7 @@ final class Uploader {
     }
 
     private void put(Table table, byte[] object, int puts, List<UploadBatch> cargo) {
-        awaitStore();
-        CompletableFuture<Boolean> fenced = race(Keys.shared(catalog.incarnation(), table.sequence()), object, puts, cargo.getFirst().isInReserve())
+        awaitStore(); unsettled.add(table.sequence()); CompletableFuture<Boolean> fenced = race(Keys.shared(catalog.incarnation(), table.sequence()), object, puts, cargo.getFirst().isInReserve())
                 .thenCompose(done -> {
                     storeAnswered();
                     StoredObject stored = stored(table);
@@ -284,7 +286,10 @@ final class Uploader {
                     return fences.check(catalog.incarnation(), tailsWith(cargo));
                 });
         loop.when(
-                fenced,
+                fenced.whenComplete((isFenced, error) -> {
+                    unsettled.remove(table.sequence());
+                    catalog.settleBelow(unsettled.isEmpty() ? nextSequence : unsettled.first());
+                }),
                 isFenced -> {
                     if (isFenced) {
                         listener.fenced();

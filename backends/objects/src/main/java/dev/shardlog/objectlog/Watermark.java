@@ -23,21 +23,22 @@ import java.util.stream.Stream;
  * </ol>
  *
  * <pre>
- * 0         1          9
- * | version | sequence | spans |
+ * 0         1          9         17
+ * | version | sequence | settled | spans |
  *
  * 0       4       8        12       20     28
  * | shard | epoch | number | offset | next |
  * </pre>
  *
+ * @param settled the spans have whatever objects below this sequence have confirmed, or will. Version 1 lacks it
  * @param spans about one for each open segment, in order. A sealer that does not find where they end waits
  */
-record Watermark(long sequence, List<Span> spans) {
+record Watermark(long sequence, long settled, List<Span> spans) {
     static final int STRIDE = 32;
     static final int STRAGGLERS = 128;
 
-    private static final byte VERSION = 1;
-    private static final int FIXED_BYTES = 9;
+    private static final byte VERSION = 2;
+    private static final int FIXED_BYTES = 17;
     private static final int SPAN_BYTES = 28;
     private static final Comparator<Span> ORDER =
             Comparator.comparing(Span::segment).thenComparingLong(Span::offset);
@@ -65,6 +66,11 @@ record Watermark(long sequence, List<Span> spans) {
         return Math.max(0, sequence - STRAGGLERS);
     }
 
+    /** No object below this sequence can hold a confirmed block of an open segment that the spans lack. */
+    long accountsBelow() {
+        return Math.max(settled, searchFrom());
+    }
+
     /** The end of the prefix that has no gap, in the spans of a segment that are here or have been found. */
     long tail(SegmentId segment, Stream<Span> found) {
         List<Span> all = merge(Stream.concat(spansOf(segment), found));
@@ -79,7 +85,7 @@ record Watermark(long sequence, List<Span> spans) {
 
     byte[] encode() {
         ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + SPAN_BYTES * spans.size());
-        out.put(VERSION).putLong(sequence);
+        out.put(VERSION).putLong(sequence).putLong(settled);
         for (Span span : spans) {
             SegmentId id = span.segment();
             out.putInt(id.shard())
@@ -94,17 +100,18 @@ record Watermark(long sequence, List<Span> spans) {
     /** No bytes stand for the watermark that an incarnation starts with. */
     static Watermark decode(byte[] note) {
         if (note.length == 0) {
-            return new Watermark(0, List.of());
+            return new Watermark(0, 0, List.of());
         }
         ByteBuffer in = ByteBuffer.wrap(note);
-        if (in.get() != VERSION) {
+        byte version = in.get();
+ if (version < 1 || version > VERSION) {
             throw Failure.unknown("a watermark is of the unknown version " + note[0]);
         }
-        long sequence = in.getLong();
+        long sequence = in.getLong(); long settled = version == 1 ? 0 : in.getLong();
         List<Span> spans = new ArrayList<>();
         while (in.hasRemaining()) {
             spans.add(new Span(new SegmentId(in.getInt(), in.getInt(), in.getInt()), in.getLong(), in.getLong()));
         }
-        return new Watermark(sequence, spans);
+        return new Watermark(sequence, settled, spans);
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog;
 
+import dev.shardlog.loglet.Registry;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -175,6 +176,52 @@ class DamageTest {
         bucket.replace(key, sound);
         assertThat(scene.sealAndFindTail(appender)).isEqualTo(1);
         scene.until("health forgets it", () -> problems().isEmpty());
+    }
+
+    @Test
+    void anUnreadableObjectThatAWindowHasReplacedHoldsUpNoSeal() {
+        scene.withLongRetention().refuseDirectories();
+        scene.write(1, appender);
+        String spare = scene.shared().getFirst();
+        SimBucket.Rule stuck = bucket.refuse(call -> call.verb() == Verb.DELETE);
+        scene.write(1, appender, neighbour);
+        scene.until("cleanup", () -> stuck.hits() > 0);
+        scene.services.kill("log-0");
+        scene.shared().stream().filter(key -> !key.equals(spare)).forEach(bucket::lose);
+        bucket.replace(spare, new byte[bytesOf(spare).length]);
+        scene.services.restart("log-1");
+        scene.pass(100);
+
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(2);
+        assertThat(scene.sealAndFindTail(neighbour)).isEqualTo(1);
+        scene.assertHolds(appender, 2);
+    }
+
+    @Test
+    void oneThatWasStillOnItsWayWhenTheWatermarkPassedItDoes() {
+        scene.refuseDirectories();
+        scene.write(1, appender);
+        long incarnation = scene.holder(appender).incarnation();
+        Registry view = scene.registry.view(scene.otherNode);
+        scene.pass(8000);
+        String late = Keys.shared(incarnation, scene.shared().size());
+        SimBucket.Rule slow = bucket.hold(call -> Scene.isUpload(call) && call.key().equals(late));
+        appender.append(1, 10_000); // Too large to be carried by another.
+        scene.until("the upload is on its way", () -> slow.hits() > 0);
+        scene.write(1, neighbour);
+        scene.until("a watermark", () -> view.note(incarnation).length > 0);
+        slow.lift();
+        scene.until("confirmation", appender::allDurable);
+        scene.services.kill("log-0");
+        bucket.replace(late, new byte[100]);
+        scene.pass(10);
+
+        assertThatThrownBy(() -> scene.world.await(scene.loglet(appender).findTail()))
+                .hasMessageContaining("may lie in " + late)
+                .hasMessageContaining("delete it");
+        bucket.lose(late);
+        assertThatThrownBy(() -> scene.world.await(scene.loglet(appender).findTail()))
+                .hasMessageContaining("was stored up to 2");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.shardlog.objectlog;
 
+import dev.shardlog.testkit.SimBucket;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Registry;
@@ -83,5 +85,23 @@ class FailingCallsTest {
         assertThat(narrow.bucket.keys(Keys.PACKS))
                 .as("a pack, over a narrow link")
                 .isNotEmpty();
+    }
+
+    @Test
+    void compactionFetchesNoMoreThanItsShareAtOnce() {
+        Scene tight = new Scene(1, Tunings.SMALL.withMemory(7 * 16 << 10));
+        List<TestAppender> all = IntStream.range(0, 21).mapToObj(tight::open).toList();
+        for (int object = 0; object < 60; object++) {
+            all.forEach(each -> each.append(1, each.segment().shard() % 2 == 0 ? 1 : 200));
+            tight.until("confirmation", () -> all.stream().allMatch(TestAppender::allDurable));
+        }
+        SimBucket.Rule reads = tight.bucket.holdReplies(call -> call.verb() == Verb.GET && call.key().contains("/o-"));
+        all.stream().filter(each -> each.segment().shard() % 2 == 0).forEach(tight::end);
+        tight.until("compaction", () -> reads.hits() > 0);
+        tight.pass(500);
+        assertThat(reads.hits()).as("ranges of about 2 KiB, within 16 KiB").isLessThanOrEqualTo(10);
+
+        reads.lift();
+        tight.until("the packs", () -> tight.bucket.keys(Keys.PACKS).size() >= 11);
     }
 }

@@ -140,4 +140,10 @@ class FormatTest {
                 .extracting(Block::offset)
                 .containsExactly(1L, 2L, 3L);
     }
+
+    @Test
+    void aWatermarkOfTheFirstVersionHasSettledNothing() {
+        byte[] note = HexFormat.of().parseHex("01" + "0000000000000007" + "000000030000000100000000" + "0000000000000000" + "0000000000000005");
+        assertThat(Watermark.decode(note)).isEqualTo(new Watermark(7, 0, List.of(new Watermark.Span(new SegmentId(3, 1, 0), 0, 5))));
+    }
 }

@@ -270,11 +270,11 @@ class LateListingTest {
         Registry view = scene.registry.view(scene.otherNode);
         long incarnation = scene.holder(appender).incarnation();
         assertThat(Watermark.decode(view.note(incarnation)))
-                .isEqualTo(new Watermark(7, List.of(new Watermark.Span(appender.segment(), 0, 1))));
+                .isEqualTo(new Watermark(7, 7, List.of(new Watermark.Span(appender.segment(), 0, 1))));
         scene.services.kill("log-0");
         scene.end(appender);
         scene.pass(15_000);
-        assertThat(Watermark.decode(view.note(incarnation))).isEqualTo(new Watermark(7, List.of()));
+        assertThat(Watermark.decode(view.note(incarnation))).isEqualTo(new Watermark(7, 7, List.of()));
     }
 
     @Test
