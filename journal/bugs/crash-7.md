@@ -1,15 +1,27 @@
 # crash-7: bundled stores run out of heap
 
-**The reads are bounded; the tombstones are open.**
+**Fixed.**
 
 **Found by** the stress tester and the tester of public reports (models).
 
-**How it shows.** With one store down for hours, the others run out of heap. Quick changes of `partitions` stop one.
+**How it showed.** With one store down for hours, the others ran out of heap. Quick changes of `partitions` stopped one.
 
-**Cause.** Tombstones stay in memory until the absent store has them. `PackReader` limits downloads for each copy, and `S3Api.get` has no budget.
+**Cause.** Tombstones stayed in memory until the absent store had them. `PackReader` limits downloads for each copy, and `S3Api.get` had no budget.
 
 **Fix, of the reads.** A store fetches at most 32 MiB for large reads at a time, and refuses one that has queued for 5 s. Reads of up to 256 KiB do not queue.
-`ReplicationTest.largeReadsTakeTurnsAndASmallOneWaitsForNone` fails without it. What it costs large reads was not measured.
 
-**Left.** Tombstones still pile up while a store is down. Dropping them means that the absent store must not count as a copy until it has compared every key, which changes the protocol's safety argument, and was not tried.
-`ReplicationTest.deletedKeysDoNotPileUpInMemoryWhileANodeIsDown` shows it. `PackReader` was not changed.
+**Fix, of the tombstones.** When one store has long been silent to all the others, they reach a horizon among themselves, and let tombstones go. The absent one comes back with deleted objects although it is caught up,
+so a witness now outvotes it, in reads too, and also beside an old disk. `StoreReplica` has the rules that keep a witness true.
+
+**Option not taken.** Keeping tombstones on disk changes no protocol, but each lookup and listing would have to read them, and the disk would fill instead.
+
+**Found on paper, before it was built.** A put that only the absent store has, over an older object, would have been dropped there, which made that store a witness against the older object. So a holder that has any object of the key is no witness.
+
+**Looked at too.** The HTTP server already bounds answers that wait for slow downloaders. `Compactor` fetched up to 64 ranges at once, gaps included, outside its share; they now have a share of their own.
+
+**Test.** `ReplicationTest.deletedKeysDoNotPileUpInMemoryWhileANodeIsDown`, `largeReadsTakeTurnsAndASmallOneWaitsForNone` and `FailingCallsTest.compactionFetchesNoMoreThanItsShareAtOnce` fail without their fixes. `AbsenceTest` forces the returns.
+`ChaosTest` has a third run, with long absences; 1,800 seeds of each of the three passed.
+
+**Cost.** An absent store counts as an old disk: if both others also lose their inventories before it is back, deleted objects return as garbage. What the budgets cost large reads and compaction was not measured.
+
+**Left.** Tombstones still pile up while only one link between two stores is cut, or while a store answers but never catches up. Health names both.
