@@ -173,7 +173,8 @@ final class BucketScan {
                 : bridged;
         Optional<String> damage = mayHideTail(segment);
         if (damage.isPresent()) {
-            throw Failure.unknown("the end of segment " + segment + " may lie in " + damage.get() + "; restore that object, or delete it to accept the loss of whatever only it held");
+            throw Failure.unknown("the end of segment " + segment + " may lie in " + damage.get()
+                    + "; restore that object, or delete it to accept the loss of whatever only it held");
         }
         if (tail < leastTail(segment)) {
             throw Failure.unknown("segment " + segment + " was stored up to " + leastTail(segment)
@@ -194,8 +195,9 @@ final class BucketScan {
         unreadable.keySet().removeIf(catalog::knows);
         return unreadable.isEmpty()
                 ? Optional.empty()
-                : Optional.ofNullable(
-                                unreadable.higherEntry(Math.max(catalog.extents(segment).nothingBeyondTailUpTo(), watermark.get().accountsBelow() - 1)))
+                : Optional.ofNullable(unreadable.higherEntry(Math.max(
+                                catalog.extents(segment).nothingBeyondTailUpTo(),
+                                watermark.get().accountsBelow() - 1)))
                         .map(Map.Entry::getValue);
     }
 

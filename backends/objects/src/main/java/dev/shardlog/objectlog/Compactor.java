@@ -1,6 +1,5 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.runtime.MemoryQueue;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Fate;
@@ -12,6 +11,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,7 +69,8 @@ final class Compactor {
         this.deferred = deferred;
         this.context = context;
         this.loop = context.loop();
-        this.reads = context.lane(64); this.reading = new MemoryQueue(loop, context.tuning().shareBytes());
+        this.reads = context.lane(64);
+        this.reading = new MemoryQueue(loop, context.tuning().shareBytes());
         this.puts = new VerifiedPuts(loop, context.lane(2 * MAX_PACKS_PER_ROUND), context.copier());
         this.sweeper = sweeper;
         this.packs = new PackFinder(reads);
@@ -165,7 +166,8 @@ final class Compactor {
         Extent first = sources.getFirst().extent();
         Extent last = sources.getLast().extent();
         int bytes = last.at() + last.bytes() - first.at();
-        return reading.take(bytes).thenCompose(room -> copy(catalog, sources, bytes).whenComplete((done, error) -> room.release()));
+        return reading.take(bytes)
+                .thenCompose(room -> copy(catalog, sources, bytes).whenComplete((done, error) -> room.release()));
     }
 
     private CompletableFuture<Done> copy(ObjectIndex catalog, List<Source> sources, int bytes) {

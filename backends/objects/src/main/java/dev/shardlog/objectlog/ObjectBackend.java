@@ -1,7 +1,5 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.objectlog.ServiceMessages.UploadInReserve;
-import dev.shardlog.runtime.Done;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -14,6 +12,8 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
 import dev.shardlog.objectlog.ServiceMessages.SealUploads;
 import dev.shardlog.objectlog.ServiceMessages.Tail;
+import dev.shardlog.objectlog.ServiceMessages.UploadInReserve;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;

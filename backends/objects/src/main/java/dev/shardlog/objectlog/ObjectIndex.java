@@ -41,7 +41,7 @@ final class ObjectIndex {
 
     private long highestSequence = -1;
     private long settled;
- private long runs;
+    private long runs;
     private boolean hasNewWindows;
 
     ObjectIndex(long incarnation) {

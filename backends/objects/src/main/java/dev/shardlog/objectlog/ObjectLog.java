@@ -1,6 +1,5 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.objectlog.ServiceMessages.UploadInReserve;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
@@ -14,6 +13,7 @@ import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
 import dev.shardlog.objectlog.ServiceMessages.SealUploads;
 import dev.shardlog.objectlog.ServiceMessages.Tail;
 import dev.shardlog.objectlog.ServiceMessages.UploadBlocks;
+import dev.shardlog.objectlog.ServiceMessages.UploadInReserve;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -71,7 +71,9 @@ public final class ObjectLog {
         losses = new LostObjects(context);
         intake = newIntake();
         network.serveInParts(UploadBlocks.class, this::append);
-        network.serve(UploadInReserve.class, request -> intakeOf(request.incarnation()).storeInReserve(request));
+        network.serve(
+                UploadInReserve.class,
+                request -> intakeOf(request.incarnation()).storeInReserve(request));
         network.serve(SealUploads.class, this::seal);
         SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
         network.serve(ReadUploads.class, read -> watched(reader.read(read)));

@@ -1,7 +1,7 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.runtime.Done;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;

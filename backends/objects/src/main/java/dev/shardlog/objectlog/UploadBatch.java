@@ -39,7 +39,7 @@ final class UploadBatch {
 
     private final Map<SegmentId, Part> parts = new LinkedHashMap<>();
     private final boolean inReserve;
- private int bytes;
+    private int bytes;
     private int copiesInFlight;
     private long sentAtNs;
     private long firstSentAtNs;

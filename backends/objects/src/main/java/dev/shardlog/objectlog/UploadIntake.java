@@ -1,13 +1,13 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.objectlog.ServiceMessages.UploadInReserve;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.ServiceMessages.Progress;
 import dev.shardlog.objectlog.ServiceMessages.UploadBlocks;
+import dev.shardlog.objectlog.ServiceMessages.UploadInReserve;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
@@ -107,7 +107,8 @@ final class UploadIntake implements Uploader.Listener {
         int patienceMillis = (int) loop.timings().storeRead().dividedBy(2).toMillis();
         return take(new UploadBlocks(incarnation, 0, request.blocks(), List.of(), patienceMillis), true, part -> {})
                 .thenApply(progress -> {
-                    if (seal(request.segment()) < Block.split(request.blocks()).getLast().nextOffset()) {
+                    if (seal(request.segment())
+                            < Block.split(request.blocks()).getLast().nextOffset()) {
                         throw Failure.unknown("the object store has not taken segment " + request.segment());
                     }
                     return Done.DONE;

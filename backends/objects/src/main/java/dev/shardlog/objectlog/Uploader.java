@@ -1,7 +1,5 @@
 package dev.shardlog.objectlog;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
@@ -16,7 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,7 +54,7 @@ final class Uploader {
     private final UploadWindow window;
     private final Set<UploadBatch> unconfirmed = new LinkedHashSet<>();
     private final NavigableSet<Long> unsettled = new TreeSet<>();
- private final DirectoryWriter directories;
+    private final DirectoryWriter directories;
     private @Nullable UploadBatch filling;
     private long unconfirmedBytes;
 
@@ -73,7 +73,7 @@ final class Uploader {
     private long awaitsSinceNs;
     private boolean probing;
     private boolean doubted;
- private boolean refused;
+    private boolean refused;
 
     Uploader(ServiceContext context, ObjectIndex catalog, Fetcher fetcher, Fences fences, Listener listener) {
         this.context = context;
@@ -178,7 +178,10 @@ final class Uploader {
     private CompletableFuture<Done> putOnce(String key, byte[] object, boolean inReserve) {
         return inReserve
                 ? context.bucket().putInReserve(key, object)
-                : context.bucket().put(key, object).whenComplete((done, error) -> refused = error != null && (refused || Failure.of(error).kind() == Failure.Kind.OVERLOADED));
+                : context.bucket()
+                        .put(key, object)
+                        .whenComplete((done, error) -> refused =
+                                error != null && (refused || Failure.of(error).kind() == Failure.Kind.OVERLOADED));
     }
 
     private StoredObject stored(Table table) {
@@ -219,7 +222,9 @@ final class Uploader {
                 ? Math.min(tuning.objectBytes(), window.bytes())
                 : tuning.objectBytes();
         boolean inReserve = needsReserve();
-        List<UploadBatch> eligible = unconfirmed.stream().filter(batch -> batch.isInReserve() == inReserve).toList();
+        List<UploadBatch> eligible = unconfirmed.stream()
+                .filter(batch -> batch.isInReserve() == inReserve)
+                .toList();
         for (UploadBatch batch : eligible) {
             if (batch.copiesInFlight() == 0 && bytes < mostBytes) {
                 cargo.add(batch);
@@ -272,7 +277,13 @@ final class Uploader {
     }
 
     private void put(Table table, byte[] object, int puts, List<UploadBatch> cargo) {
-        awaitStore(); unsettled.add(table.sequence()); CompletableFuture<Boolean> fenced = race(Keys.shared(catalog.incarnation(), table.sequence()), object, puts, cargo.getFirst().isInReserve())
+        awaitStore();
+        unsettled.add(table.sequence());
+        CompletableFuture<Boolean> fenced = race(
+                        Keys.shared(catalog.incarnation(), table.sequence()),
+                        object,
+                        puts,
+                        cargo.getFirst().isInReserve())
                 .thenCompose(done -> {
                     storeAnswered();
                     StoredObject stored = stored(table);

@@ -104,10 +104,11 @@ record Watermark(long sequence, long settled, List<Span> spans) {
         }
         ByteBuffer in = ByteBuffer.wrap(note);
         byte version = in.get();
- if (version < 1 || version > VERSION) {
+        if (version < 1 || version > VERSION) {
             throw Failure.unknown("a watermark is of the unknown version " + note[0]);
         }
-        long sequence = in.getLong(); long settled = version == 1 ? 0 : in.getLong();
+        long sequence = in.getLong();
+        long settled = version == 1 ? 0 : in.getLong();
         List<Span> spans = new ArrayList<>();
         while (in.hasRemaining()) {
             spans.add(new Span(new SegmentId(in.getInt(), in.getInt(), in.getInt()), in.getLong(), in.getLong()));

@@ -53,7 +53,9 @@ final class WatermarkRecord {
                 old.spans().stream(),
                 catalog.segments().stream().filter(this::isOpen).flatMap(catalog::spans));
         Watermark next = new Watermark(
-                Math.max(old.sequence(), sequence), Math.max(old.settled(), catalog.settled()), Watermark.merge(spans.filter(span -> isOpen(span.segment()))));
+                Math.max(old.sequence(), sequence),
+                Math.max(old.settled(), catalog.settled()),
+                Watermark.merge(spans.filter(span -> isOpen(span.segment()))));
         return next.equals(old) ? Done.now() : registry.replaceNote(catalog.incarnation(), note, next.encode());
     }
 

@@ -1,11 +1,11 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.loglet.Registry;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.testkit.SimBucket;
@@ -205,7 +205,8 @@ class DamageTest {
         Registry view = scene.registry.view(scene.otherNode);
         scene.pass(8000);
         String late = Keys.shared(incarnation, scene.shared().size());
-        SimBucket.Rule slow = bucket.hold(call -> Scene.isUpload(call) && call.key().equals(late));
+        SimBucket.Rule slow =
+                bucket.hold(call -> Scene.isUpload(call) && call.key().equals(late));
         appender.append(1, 10_000); // Too large to be carried by another.
         scene.until("the upload is on its way", () -> slow.hits() > 0);
         scene.write(1, neighbour);

@@ -1,15 +1,14 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.testkit.SimBucket;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Registry;
-
+import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A store that is well, but fails the calls of one service, or those of one kind. */
@@ -95,7 +94,8 @@ class FailingCallsTest {
             all.forEach(each -> each.append(1, each.segment().shard() % 2 == 0 ? 1 : 200));
             tight.until("confirmation", () -> all.stream().allMatch(TestAppender::allDurable));
         }
-        SimBucket.Rule reads = tight.bucket.holdReplies(call -> call.verb() == Verb.GET && call.key().contains("/o-"));
+        SimBucket.Rule reads = tight.bucket.holdReplies(
+                call -> call.verb() == Verb.GET && call.key().contains("/o-"));
         all.stream().filter(each -> each.segment().shard() % 2 == 0).forEach(tight::end);
         tight.until("compaction", () -> reads.hits() > 0);
         tight.pass(500);

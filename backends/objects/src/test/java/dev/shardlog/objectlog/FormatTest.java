@@ -143,7 +143,10 @@ class FormatTest {
 
     @Test
     void aWatermarkOfTheFirstVersionHasSettledNothing() {
-        byte[] note = HexFormat.of().parseHex("01" + "0000000000000007" + "000000030000000100000000" + "0000000000000000" + "0000000000000005");
-        assertThat(Watermark.decode(note)).isEqualTo(new Watermark(7, 0, List.of(new Watermark.Span(new SegmentId(3, 1, 0), 0, 5))));
+        byte[] note = HexFormat.of()
+                .parseHex("01" + "0000000000000007" + "000000030000000100000000" + "0000000000000000"
+                        + "0000000000000005");
+        assertThat(Watermark.decode(note))
+                .isEqualTo(new Watermark(7, 0, List.of(new Watermark.Span(new SegmentId(3, 1, 0), 0, 5))));
     }
 }

@@ -1,6 +1,5 @@
 package dev.shardlog.bucket;
 
-import java.util.Map;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.runtime.Bytes;
@@ -12,6 +11,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -77,7 +77,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private final EndpointSelector steering;
     private final PeerHealth<Integer> health;
     private final PutPatience patience;
- private final CallPool general;
+    private final CallPool general;
     private volatile CallPool uploads;
 
     private String lastComplaint = "";
@@ -95,7 +95,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     public S3Bucket(Loop loop, BucketConfig config, String cluster, Duration timeout, Route route) {
         this.timeout = timeout;
-        this.route = route; this.patience = new PutPatience(loop, timeout);
+        this.route = route;
+        this.patience = new PutPatience(loop, timeout);
         this.loop = loop;
         this.config = config;
         this.root = cluster + "/";
@@ -161,14 +162,20 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     private CompletableFuture<Done> putAt(int endpoint, String key, byte[] contents, Map<String, String> metadata) {
-        return patience.run(contents.length, allowed -> call(
-                uploads,
-                endpoint,
-                s3 -> s3.putObject(
-                                put -> put.overrideConfiguration(sdk -> sdk.apiCallTimeout(allowed)).bucket(config.name())
-                                        .key(root + key).metadata(metadata).checksumCRC32C(checksumHeader(Bytes.crc32c(contents, 0, contents.length))),
-                                AsyncRequestBody.fromBytesUnsafe(contents))
-                        .thenApply(this::acknowledge)));
+        return patience.run(
+                contents.length,
+                allowed -> call(
+                        uploads,
+                        endpoint,
+                        s3 -> s3.putObject(
+                                        put -> put.overrideConfiguration(sdk -> sdk.apiCallTimeout(allowed))
+                                                .bucket(config.name())
+                                                .key(root + key)
+                                                .metadata(metadata)
+                                                .checksumCRC32C(
+                                                        checksumHeader(Bytes.crc32c(contents, 0, contents.length))),
+                                        AsyncRequestBody.fromBytesUnsafe(contents))
+                                .thenApply(this::acknowledge)));
     }
 
     /** The SDK takes any 200 for success. A store that has stored an object answers with its tag, and with no body. */
@@ -207,14 +214,19 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         WholeBody body = new WholeBody();
         body.watch(loop, timeout);
         return call(
-                general,
-                endpoint,
-                s3 -> body.failedWhenStalled(s3.getObject(
-                                get -> get.overrideConfiguration(sdk -> sdk.apiCallTimeout(LONGEST_GET)).bucket(config.name()).key(root + key).range(range), body))
-                        .thenApply(Optional::of)
-                        .exceptionallyCompose(error -> S3Errors.isAbsentKey(S3Errors.unwrap(error))
-                                ? CompletableFuture.completedFuture(Optional.empty())
-                                : failedFuture(error))).whenComplete((found, error) -> body.unwatch());
+                        general,
+                        endpoint,
+                        s3 -> body.failedWhenStalled(s3.getObject(
+                                        get -> get.overrideConfiguration(sdk -> sdk.apiCallTimeout(LONGEST_GET))
+                                                .bucket(config.name())
+                                                .key(root + key)
+                                                .range(range),
+                                        body))
+                                .thenApply(Optional::of)
+                                .exceptionallyCompose(error -> S3Errors.isAbsentKey(S3Errors.unwrap(error))
+                                        ? CompletableFuture.completedFuture(Optional.empty())
+                                        : failedFuture(error)))
+                .whenComplete((found, error) -> body.unwatch());
     }
 
     @Override
@@ -342,7 +354,9 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         boolean healthy = cause == null || !S3Errors.blamesEndpoint(cause);
         steering.ended(endpoint, healthy);
         if (healthy) {
-            verdict.complete(Done.DONE); patience.answered(); } else {
+            verdict.complete(Done.DONE);
+            patience.answered();
+        } else {
             verdict.completeExceptionally(Failure.unknown(String.valueOf(cause)));
         }
         if (cause == null) {

@@ -1,14 +1,14 @@
 package dev.shardlog.bucket;
 
-import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
 import software.amazon.awssdk.core.async.AsyncResponseTransformer;
@@ -23,8 +23,8 @@ final class WholeBody implements AsyncResponseTransformer<GetObjectResponse, byt
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private byte[] body = new byte[0];
     private volatile int filled;
- private final CompletableFuture<Done> stalled = new CompletableFuture<>();
- private Loop.@Nullable Timer watch;
+    private final CompletableFuture<Done> stalled = new CompletableFuture<>();
+    private Loop.@Nullable Timer watch;
     private long announced = -1;
 
     /** Gives the get up when no byte has come for a whole period. It belongs to the loop, as {@link #unwatch} does. */
@@ -47,7 +47,8 @@ final class WholeBody implements AsyncResponseTransformer<GetObjectResponse, byt
 
     /** Returns the SDK's future of this get. Failing that closes its connection. */
     CompletableFuture<byte[]> failedWhenStalled(CompletableFuture<byte[]> get) {
-        var _ = stalled.thenRun(() -> get.completeExceptionally(new TimeoutException("no byte of the object came in time")));
+        var _ = stalled.thenRun(
+                () -> get.completeExceptionally(new TimeoutException("no byte of the object came in time")));
         return get;
     }
 

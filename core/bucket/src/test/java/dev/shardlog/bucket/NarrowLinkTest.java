@@ -65,7 +65,10 @@ class NarrowLinkTest {
             for (int piece = 0; piece < PIECES; piece++) {
                 exchange.getResponseBody().write(new byte[PIECE_BYTES]);
                 exchange.getResponseBody().flush();
-                Thread.sleep(path.endsWith("stalls") ? Duration.ofDays(1) : TIMEOUT.multipliedBy(2).dividedBy(PIECES));
+                Thread.sleep(
+                        path.endsWith("stalls")
+                                ? Duration.ofDays(1)
+                                : TIMEOUT.multipliedBy(2).dividedBy(PIECES));
             }
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
@@ -75,7 +78,8 @@ class NarrowLinkTest {
     private <T> T insist(int attempts, Supplier<CompletableFuture<T>> call) {
         AtomicInteger made = new AtomicInteger();
         return completedFuture(call)
-                .thenComposeAsync(each -> loop.retry(Duration.ZERO, () -> made.incrementAndGet() < attempts, each), loop)
+                .thenComposeAsync(
+                        each -> loop.retry(Duration.ZERO, () -> made.incrementAndGet() < attempts, each), loop)
                 .join();
     }
 

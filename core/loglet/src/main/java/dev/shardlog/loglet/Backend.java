@@ -1,10 +1,10 @@
 package dev.shardlog.loglet;
 
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Done;
-import java.util.concurrent.CompletableFuture;
+import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** A node's handle on one backend. It lives on the node's loop. */
 public interface Backend {

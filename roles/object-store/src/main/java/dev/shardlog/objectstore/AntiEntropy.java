@@ -1,8 +1,7 @@
 package dev.shardlog.objectstore;
 
-import static java.util.Objects.requireNonNull;
-import java.util.function.BooleanSupplier;
 import static dev.shardlog.objectstore.StoreMessages.NOBODY;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,11 @@ final class AntiEntropy {
 
     private int nodeToLeaveOut() {
         int absent = watch.absentFor(tuning.absence());
-        return replica.isCaughtUp() && peers.count() > peers.quorum() && (lastLeftOut == NOBODY || lastLeftOut == absent) ? absent : NOBODY;
+        return replica.isCaughtUp()
+                        && peers.count() > peers.quorum()
+                        && (lastLeftOut == NOBODY || lastLeftOut == absent)
+                ? absent
+                : NOBODY;
     }
 
     private void startPass() {
@@ -100,9 +104,9 @@ final class AntiEntropy {
                 done -> {
                     replica.setCaughtUp();
                     if (pass.without == NOBODY) {
- compared.run();
- }
- lastLeftOut = pass.without;
+                        compared.run();
+                    }
+                    lastLeftOut = pass.without;
                     waitingFor = "";
                     replica.raiseFloor(nextFloor);
                     nextFloor = pass.clock;
@@ -143,7 +147,9 @@ final class AntiEntropy {
         CompletableFuture<Done> compareAfter(String after) {
             Span span = new Span("", after, tuning.pageEntries());
             return peers.call(peers.self(), new StoreScan(recovering ? run : 0, without, span, null))
-                    .thenCompose(own -> Futures.all(IntStream.range(0, peers.count()).filter(node -> node != without).mapToObj(node -> node == peers.self() ? completedFuture(own) : scan(node, span, own))
+                    .thenCompose(own -> Futures.all(IntStream.range(0, peers.count())
+                            .filter(node -> node != without)
+                            .mapToObj(node -> node == peers.self() ? completedFuture(own) : scan(node, span, own))
                             .toList()))
                     .thenComposeAsync(this::compare, loop);
         }
@@ -167,11 +173,16 @@ final class AntiEntropy {
 
         private CompletableFuture<Done> compare(List<Page> pages) {
             List<Standing> standings = pages.stream().map(Page::standing).toList();
-            checkCanProceed(standings); unanimous &= standings.stream().allMatch(each -> each.leftOut() == without); if (reach < 0) {
+            checkCanProceed(standings);
+            unanimous &= standings.stream().allMatch(each -> each.leftOut() == without);
+            if (reach < 0) {
                 atStart = standings;
                 clock = standings.stream().mapToLong(Standing::clock).max().orElseThrow();
-                reach = Math.max(standings.stream().mapToLong(Standing::horizon).max().orElseThrow(),
- recovering ? 0 : pages.stream().mapToLong(Page::floor).min().orElseThrow());
+                reach = Math.max(
+                        standings.stream().mapToLong(Standing::horizon).max().orElseThrow(),
+                        recovering
+                                ? 0
+                                : pages.stream().mapToLong(Page::floor).min().orElseThrow());
                 if (recovering) {
                     replica.raiseFloor(clock); // An earlier run may have promised a floor this high.
                 }
@@ -235,7 +246,11 @@ final class AntiEntropy {
 
         /** Whether a tombstone has done its work: no holder but one that is left out has an older object, or will take one. */
         private boolean isSpent(Row row) {
-            int excused = without != NOBODY && unanimous && peers.holds(without, row.newest().key()) ? 1 : 0;
+            int excused = without != NOBODY
+                            && unanimous
+                            && peers.holds(without, row.newest().key())
+                    ? 1
+                    : 0;
             return !row.newest().live()
                     && row.newest().version() <= local.horizon()
                     && row.byNode().values().stream().noneMatch(KeyVersion::live)
@@ -285,7 +300,9 @@ final class AntiEntropy {
             if (copyFailure != null) {
                 return failedFuture(copyFailure);
             }
-            return without == NOBODY || (unanimous && isUndisputed.getAsBoolean()) ? replica.raiseHorizon(reach) : Done.now();
+            return without == NOBODY || (unanimous && isUndisputed.getAsBoolean())
+                    ? replica.raiseHorizon(reach)
+                    : Done.now();
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.shardlog.objectstore;
 
-import dev.shardlog.objectstore.StoreMessages.Standing;
 import dev.shardlog.objectstore.StoreMessages.Page;
+import dev.shardlog.objectstore.StoreMessages.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +33,7 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
         boolean isRevenant() {
             return newest.live() && witnesses > 0 && vouchers < 2;
         }
+
         boolean hasNewest(int node) {
             return newest.equals(byNode.get(node));
         }

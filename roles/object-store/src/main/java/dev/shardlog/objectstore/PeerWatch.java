@@ -18,6 +18,7 @@ final class PeerWatch {
     private final StorePeers peers;
     /** Since when each has been. */
     private final NavigableMap<Integer, Long> silent = new TreeMap<>();
+
     private long failures;
     private long failuresMadeGood;
 
@@ -45,7 +46,9 @@ final class PeerWatch {
 
     /** The one peer that is silent, if it has been for so long; otherwise {@link StoreMessages#NOBODY}. */
     int absentFor(Duration absence) {
-        return silent.size() == 1 && loop.hasElapsed(silent.firstEntry().getValue(), absence) ? silent.firstKey() : StoreMessages.NOBODY;
+        return silent.size() == 1 && loop.hasElapsed(silent.firstEntry().getValue(), absence)
+                ? silent.firstKey()
+                : StoreMessages.NOBODY;
     }
 
     void failed() {

@@ -95,7 +95,8 @@ final class Quorums {
                 .thenCompose(found -> found.filter(
                                 held -> held.size() == contents.length && held.checksum() == checksum)
                         .map(held -> hasContents(held, contents, earlier)
-                                .thenCompose(same -> same ? completedFuture(held) : write(key, contents, checksum, vital)))
+                                .thenCompose(
+                                        same -> same ? completedFuture(held) : write(key, contents, checksum, vital)))
                         .orElseGet(() -> write(key, contents, checksum, vital)));
     }
 
@@ -243,7 +244,8 @@ final class Quorums {
      * lost object nor a full disk stops it. What is read may be built on, so it must be on two disks.
      */
     private CompletableFuture<List<KeyVersion>> settle(List<Comparison.Row> found, boolean needsContents) {
-        List<Comparison.Row> rows = found.stream().filter(row -> !row.isRevenant()).toList();
+        List<Comparison.Row> rows =
+                found.stream().filter(row -> !row.isRevenant()).toList();
         List<KeyVersion> lone = rows.stream()
                 .filter(row -> (needsContents ? row.files() : row.copies()) < peers.quorum())
                 .map(Comparison.Row::newest)

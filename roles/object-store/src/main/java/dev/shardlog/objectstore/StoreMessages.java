@@ -34,7 +34,9 @@ final class StoreMessages {
             boolean caughtUp,
             boolean blank,
             long clock,
-            long horizon, int leftOut, List<Long> unidentified) {}
+            long horizon,
+            int leftOut,
+            List<Long> unidentified) {}
 
     /** Stores one new object, or any number of new tombstones, of one version. A {@code vital} one may use the reserve. */
     @WireName("store.write")
@@ -61,7 +63,10 @@ final class StoreMessages {
      */
     @WireName("store.scan")
     record StoreScan(
-            long recoveringRun, int leftOut, Span span, @Nullable Summary own) implements Request<Page> {}
+            long recoveringRun,
+            int leftOut,
+            Span span,
+            @Nullable Summary own) implements Request<Page> {}
 
     /** The first {@code limit} keys that start with {@code prefix} and sort after {@code after}. */
     record Span(String prefix, String after, int limit) {}

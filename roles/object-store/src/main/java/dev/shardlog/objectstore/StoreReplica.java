@@ -1,6 +1,5 @@
 package dev.shardlog.objectstore;
 
-import java.util.function.BooleanSupplier;
 import static dev.shardlog.objectstore.StoreMessages.NOBODY;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -90,7 +90,15 @@ final class StoreReplica {
 
     Standing standing() {
         return new Standing(
-                peers.self(), peers.count(), token, caughtUp, local.isBlank(), clock(), horizon(), leftOut, unidentified);
+                peers.self(),
+                peers.count(),
+                token,
+                caughtUp,
+                local.isBlank(),
+                clock(),
+                horizon(),
+                leftOut,
+                unidentified);
     }
 
     private long horizon() {
@@ -147,7 +155,8 @@ final class StoreReplica {
     }
 
     void raiseFloor(long to) {
-        floor = Math.max(floor, to); bar = leftOut == NOBODY ? bar : Math.max(bar, floor);
+        floor = Math.max(floor, to);
+        bar = leftOut == NOBODY ? bar : Math.max(bar, floor);
     }
 
     /** The floor, held below whatever is still on its way to the disk. */
@@ -294,7 +303,7 @@ final class StoreReplica {
     }
 
     private CompletableFuture<Page> scan(StoreScan scan) {
- dissents += scan.leftOut() == leftOut ? 0 : 1;
+        dissents += scan.leftOut() == leftOut ? 0 : 1;
         if (scan.recoveringRun() != 0 && !recentRuns.contains(scan.recoveringRun())) {
             token = loop.random().nextLong();
             recentRuns.add(scan.recoveringRun());

@@ -10,6 +10,8 @@ import java.time.Duration;
  * @param absence how long a node is silent before the others stop keeping tombstones for it
  * @param reserveBytes of disk that puts may not use, so that a full store can still delete
  */
-public record StoreTuning(int pageEntries, Duration passPause, Duration absence, long scrubBytesPerSecond, long reserveBytes) {
-    public static final StoreTuning DEFAULT = new StoreTuning(1000, Duration.ofSeconds(1), Duration.ofMinutes(1), 8 << 20, 256 << 20);
+public record StoreTuning(
+        int pageEntries, Duration passPause, Duration absence, long scrubBytesPerSecond, long reserveBytes) {
+    public static final StoreTuning DEFAULT =
+            new StoreTuning(1000, Duration.ofSeconds(1), Duration.ofMinutes(1), 8 << 20, 256 << 20);
 }

@@ -33,7 +33,9 @@ class AbsenceTest {
         Wires.Rule cutOff = world.wires().isolate(name(2));
         world.await(store.delete(0, List.of("deleted")));
         world.runFor(LONG);
-        assertThat(store.copies("deleted")).as("entries: only the absent node's").isEqualTo(1);
+        assertThat(store.copies("deleted"))
+                .as("entries: only the absent node's")
+                .isEqualTo(1);
         return cutOff;
     }
 
@@ -44,7 +46,9 @@ class AbsenceTest {
         cutOff.lift();
         store.hosts[1].pause();
         assertThat(get(2, "deleted")).isEmpty();
-        assertThat(world.await(store.list(2, "")).entries()).extracting(KeyVersion::key).containsExactly("kept");
+        assertThat(world.await(store.list(2, "")).entries())
+                .extracting(KeyVersion::key)
+                .containsExactly("kept");
 
         store.hosts[1].resume();
         scans.lift();
@@ -83,7 +87,8 @@ class AbsenceTest {
             world.await(store.put(0, "b" + put, 1));
         }
         world.runFor(LONG);
-        assertThat(store.nodes[0].local().horizon()).isGreaterThan(store.nodes[2].local().get("a").version());
+        assertThat(store.nodes[0].local().horizon())
+                .isGreaterThan(store.nodes[2].local().get("a").version());
 
         cutOff.lift();
         store.settle();

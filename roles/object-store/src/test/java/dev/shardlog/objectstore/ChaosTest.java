@@ -1,8 +1,5 @@
 package dev.shardlog.objectstore;
 
-import java.util.function.LongFunction;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.objectstore.History.Op;
@@ -12,11 +9,14 @@ import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random requests under random faults. {@code -Dseeds=N} runs more, and {@code -Dseed=N} starts from one. */
 class ChaosTest {
- private static final StoreTuning IMPATIENT = new StoreTuning(4, Duration.ofMillis(200), Duration.ZERO, 8 << 20, 4096);
+    private static final StoreTuning IMPATIENT =
+            new StoreTuning(4, Duration.ofMillis(200), Duration.ZERO, 8 << 20, 4096);
+
     @ParameterizedTest(name = "with disks that rot and fill: {0}")
     @ValueSource(booleans = {false, true})
     void everyHistoryIsLinearizableAndEveryObjectEndsWithAllItsCopies(boolean badDisks) {
@@ -55,7 +57,8 @@ class ChaosTest {
 
     @Test
     void aSeedReplays() {
-        assertThat(new Run(1, true, false).play().world.trace()).isEqualTo(new Run(1, true, false).play().world.trace());
+        assertThat(new Run(1, true, false).play().world.trace())
+                .isEqualTo(new Run(1, true, false).play().world.trace());
     }
 
     private static final class Run {
@@ -64,7 +67,8 @@ class ChaosTest {
         long answered;
         private final RandomGenerator random;
         private final int count;
-        private final boolean badDisks; private final boolean absences;
+        private final boolean badDisks;
+        private final boolean absences;
         private final Saboteur saboteur;
         private final Map<String, List<Op>> histories = new TreeMap<>();
         private final Map<Integer, SimDisk> saved = new TreeMap<>();
@@ -73,7 +77,8 @@ class ChaosTest {
         private long clock;
         private int lastLoser = -1;
 
-        Run(long seed, boolean badDisks, boolean absences) { this.absences = absences;
+        Run(long seed, boolean badDisks, boolean absences) {
+            this.absences = absences;
             this.badDisks = badDisks;
             count = new int[] {3, 3, 3, 3, 3, 4, 5, 1, 9}[(int) (seed % 9)];
             store = new SimStore(seed, count, absences ? IMPATIENT : SimStore.TUNING);
@@ -202,7 +207,8 @@ class ChaosTest {
             Duration away = Duration.ofSeconds(12).plus(millis(6000));
             for (int peer = 0; peer < count; peer++) {
                 Set<String> link = new HashSet<>(List.of(name, SimStore.name(peer)));
-                Wires.Rule cut = world.wires().drop(sent -> link.equals(new HashSet<>(List.of(sent.from(), sent.to()))));
+                Wires.Rule cut =
+                        world.wires().drop(sent -> link.equals(new HashSet<>(List.of(sent.from(), sent.to()))));
                 world.after(way == 0 ? away.plus(millis(4000)) : away, cut::lift);
             }
             if (way == 1) {

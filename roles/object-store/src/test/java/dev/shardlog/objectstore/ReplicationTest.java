@@ -8,7 +8,6 @@ import dev.shardlog.bucket.Holders;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
-
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;

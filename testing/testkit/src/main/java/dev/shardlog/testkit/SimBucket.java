@@ -1,10 +1,10 @@
 package dev.shardlog.testkit;
 
-import dev.shardlog.bucket.PutPatience;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.PutPatience;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -84,7 +84,7 @@ public final class SimBucket {
     private final Set<String> damagedKeys = new HashSet<>();
     private long putBytes;
     private long capacityBytes = Long.MAX_VALUE;
- private long linkBytesPerSecond;
+    private long linkBytesPerSecond;
     private int putsOnLink;
     private Speed speed = Speed.LOCAL;
     private double errors;
@@ -275,16 +275,19 @@ public final class SimBucket {
     private final class View implements Bucket {
         private final SimNode node;
         private final String root;
- private final PutPatience patience;
+        private final PutPatience patience;
 
         View(SimNode node, String root) {
             this.node = node;
-            this.root = root; this.patience = new PutPatience(node, TIMEOUT);
+            this.root = root;
+            this.patience = new PutPatience(node, TIMEOUT);
         }
 
         @Override
         public CompletableFuture<Done> put(String key, byte[] contents) {
-            if (capacityBytes < Long.MAX_VALUE && key.startsWith("log/shared/") && storedBytes() + contents.length > capacityBytes) {
+            if (capacityBytes < Long.MAX_VALUE
+                    && key.startsWith("log/shared/")
+                    && storedBytes() + contents.length > capacityBytes) {
                 return node.sleep(Duration.ofMillis(2)).thenApply(woken -> {
                     throw new Failure(Failure.Kind.OVERLOADED, "the store is full");
                 });
@@ -295,17 +298,21 @@ public final class SimBucket {
         @Override
         public CompletableFuture<Done> putInReserve(String key, byte[] contents) {
             putBytes += contents.length;
-            return patience.run(contents.length, allowed -> send(Verb.PUT, key, speed.put(), contents.length, allowed, () -> {
-                byte[] earlier = objects.put(root + key, contents);
-                storedAtNs.putIfAbsent(root + key, world.nowNs());
-                if (earlier == null && listedUntilNs.remove(root + key) == null && mostListingLag.isPositive()) {
-                    listedFromNs.put(root + key, drawListingTimeNs());
-                }
-                if (!damagedKeys.remove(root + key) && earlier != null && !Arrays.equals(earlier, contents)) {
-                    world.fail(node.name(), new IllegalStateException(key + " was put with two contents"));
-                }
-                return Done.DONE;
-            }));
+            return patience.run(
+                    contents.length,
+                    allowed -> send(Verb.PUT, key, speed.put(), contents.length, allowed, () -> {
+                        byte[] earlier = objects.put(root + key, contents);
+                        storedAtNs.putIfAbsent(root + key, world.nowNs());
+                        if (earlier == null
+                                && listedUntilNs.remove(root + key) == null
+                                && mostListingLag.isPositive()) {
+                            listedFromNs.put(root + key, drawListingTimeNs());
+                        }
+                        if (!damagedKeys.remove(root + key) && earlier != null && !Arrays.equals(earlier, contents)) {
+                            world.fail(node.name(), new IllegalStateException(key + " was put with two contents"));
+                        }
+                        return Done.DONE;
+                    }));
         }
 
         @Override
@@ -321,7 +328,10 @@ public final class SimBucket {
             return send(
                     Verb.GET,
                     key,
-                    speed.get(), bytes, TIMEOUT, () -> Optional.ofNullable(objects.get(root + key)).map(all -> {
+                    speed.get(),
+                    bytes,
+                    TIMEOUT,
+                    () -> Optional.ofNullable(objects.get(root + key)).map(all -> {
                         require(
                                 offset == 0 || offset < all.length || damagedKeys.contains(root + key),
                                 "a range starts inside its object");
@@ -364,12 +374,14 @@ public final class SimBucket {
                             all, (int) Math.min(all.length, offset), (int) Math.min(all.length, offset + length));
         }
 
-        private <T> CompletableFuture<T> send(Verb verb, String key, Latency latency, long bytes, Duration timeout, Supplier<T> action) {
+        private <T> CompletableFuture<T> send(
+                Verb verb, String key, Latency latency, long bytes, Duration timeout, Supplier<T> action) {
             counts[ordinal(verb)]++;
             node.cpu().chargeBucketCall(bytes);
             Call call = new Call(node.name(), verb, key);
             CompletableFuture<T> result = new CompletableFuture<>();
-            Loop.Timer timer = node.schedule(timeout, () -> result.completeExceptionally(Failure.unknown("the store did not answer in time")));
+            Loop.Timer timer = node.schedule(
+                    timeout, () -> result.completeExceptionally(Failure.unknown("the store did not answer in time")));
             RandomGenerator random = world.random();
             long totalNs = (long) ((latency.drawMs(random) + speed.extraMsPerMib() * bytes / (1 << 20)) * 1e6);
             boolean refused = refuses(call);
@@ -401,7 +413,8 @@ public final class SimBucket {
                                             replyHolds,
                                             () -> node.schedule(Duration.ofNanos(totalNs - actsAtNs), () -> {
                                                 timer.cancel();
-                                                patience.answered(); result.complete(answer);
+                                                patience.answered();
+                                                result.complete(answer);
                                             }));
                                 }
                             })));
