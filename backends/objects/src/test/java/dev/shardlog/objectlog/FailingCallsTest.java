@@ -88,10 +88,10 @@ class FailingCallsTest {
 
     @Test
     void compactionFetchesNoMoreThanItsShareAtOnce() {
-        Scene tight = new Scene(1, Tunings.SMALL.withMemory(7 * 16 << 10));
+        Scene tight = new Scene(1, Tunings.SMALL.withMemory((7 * 16) << 10));
         List<TestAppender> all = IntStream.range(0, 21).mapToObj(tight::open).toList();
         for (int object = 0; object < 60; object++) {
-            all.forEach(each -> each.append(1, each.segment().shard() % 2 == 0 ? 1 : 200));
+            all.forEach(each -> each.append(1, (each.segment().shard() % 2 == 0) ? 1 : 200));
             tight.until("confirmation", () -> all.stream().allMatch(TestAppender::allDurable));
         }
         SimBucket.Rule reads = tight.bucket.holdReplies(
