@@ -1,15 +1,30 @@
 # hang-10: a shard waits although every acknowledged write has a sound copy
 
-**Open, but for the manifest. No fix was tried for the rest.** Found by the suspects, index and records testers (models), on real processes.
+**Fixed in part. The first case is open, and has no safe fix.** Found by the suspects, index and records testers (models), on real processes.
 
 | How it shows | Cause, by reading |
 |---|---|
 | One flipped bit in a write that only one broker had, and a power loss, close the shard | `Evidence.provesTail` waits when one broker had the block and another has restarted |
-| So do a hole beside unrelated damage on one broker, and an empty disk on the other | The same rule counts two failed disks |
+| So do a hole beside unrelated damage on one broker, and an empty disk on the other | **Fixed where the damage has taken no block.** Any damage counted as one that might have taken the block at the hole. `FileScan` now knows when every frame is filled with sound blocks, as after a flipped bit in a frame's header or a summary |
 | A takeover waits for a damaged object that nothing needs | `BucketScan.mayHideTail` |
 | A flipped bit in a manifest ends snapshots and cleanup | **Fixed.** The format was left out of the checksum, so damage passed for a later release's file. Stored manifests are unchanged, and `SnapshotManifestTest` flips every bit |
 
-In the first two, the brokers' answers are the same as if the block had been confirmed and its second copy lay on an old disk. So going on needs new evidence that a restarted broker's disk is its latest;
-without that it would trade a wait for a loss. The runbook has the operator's way out.
+## Why the first case must wait
 
-**Test.** `BrokerDamageTest.damageToTheOnlyCopyOfAnUnconfirmedBlockDoesNotHoldATakeover` is expected to fail, and shows the first.
+| | A | B | C | The block |
+|---|---|---|---|---|
+| One bad disk | Syncs the block, which then rots | Has not synced it yet | Has not either | Was never acknowledged |
+| Two bad disks | The same | Syncs it, and returns with a copy of its disk from just before | The same | Was acknowledged |
+
+Let the power fail just after the acknowledgement. A writer keeps nothing on disk, and commits nothing for a write, so every disk in the cluster is then the same in both runs. The second has no sound copy, and must wait
+rather than give the position again. So the first waits too. Only a record of each write outside its brokers could part them, and even that could not undo the wait for a write that was recorded and not yet answered.
+
+Correcting the bit from its CRC-32C was rejected: other damage to a block of 1 MiB would pass for a single bit once in 500 times, and be served.
+
+Health now names the way out, which takes the operator's knowledge that no disk was restored. Where two disks have really failed around a hole, there is none but a disk that has the block; `declare-lost` of one broker must lose nothing.
+That includes damage that has taken a block of another segment, since the header of a damaged block proves nothing.
+
+No transition was added to the takeover, so the Spin model is unchanged.
+
+**Tests.** In `BrokerDamageTest`, `damageThatHasTakenNoBlockDoesNotMakeAHoleALoss` shows the fix. `damageToTheOnlyCopyOfAnUnconfirmedBlockDoesNotHoldATakeover` is the first run above, and is expected to fail;
+`aDamagedCopyBesideAnOldDiskHoldsATakeoverAndNamesTheWayOut` is the second.

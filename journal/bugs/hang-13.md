@@ -1,16 +1,20 @@
 # hang-13: waits pass their promise
 
-**Open. Only the bouncing below was worked on.** Found by the tester (a model) that read the project's own records: [waits under faults](../waits-under-faults.md) and [a reading of failover](../readings/failover.md).
+**Open in part.** Found by the tester (a model) that read the project's own records: [waits under faults](../waits-under-faults.md) and [a reading of failover](../readings/failover.md).
 
 | Fault | Longest wait seen | Cause |
 |---|---|---|
-| A zone is cut off | 5.5 s | Unknown |
+| A zone is cut off | 5.5 s | Unknown. In 24 simulated cuts, before and during switches and with the leader inside, no write waited over 0.76 s |
 | Appends are lost while knocks pass | 4 s | The shard moves only after 3 s without a release |
 | A cold node's `_append` | 2.85 s | Not traced |
-| A writer freezes within 5 s of joining | 2.5 s | `FailureDetector` gives a new node that long |
+| A writer freezes within 5 s of joining | 2.5 s | **Fixed.** `FailureDetector` gave every new node that long. A writer that owns shards now gets 0.7 s, if another has settled |
+| Only the metadata members can call a writer | 3 s | **Fixed.** Its witnesses waited 2.5 s, in case it was only paused. They now wait 1.2 s, and the leader leaves out a writer that it saw stall |
 | A writer is cut off from both backends | 1.1 s | Unknown |
 
 A slow store is also left and rejoined again and again. One cause is mended: early second copies used up the credit, and left none for a batch that was really late (`Hedging.spend`).
 `StallTest.aSwitchToAStoreThatIsSlowFromItsFirstWriteDoesNotBounce` bounced in 7 of 60 seeds before and in none after; real stores were not tried. Slow metadata members pass the lead round. The brief's retry storm has not been run on this code.
 
-**Test.** `AvailabilityTest.aWriterThatFreezesJustAfterJoiningLosesItsShardsWithinASecond` is expected to fail, and shows the fourth. It passes if the writer has run for 6 s.
+**Tests.** In `AvailabilityTest`, `aWriterThatFreezesJustAfterJoiningLosesItsShardsWithinASecond` and `aWriterThatOnlyTheMetadataCanCallLosesItsShards` show the fixes.
+`aWriterWhoseAppendsAloneAreLostLosesItsShardsInTime` is expected to fail. No fix was tried for it: a shorter limit would also move the shards of a writer that only has a long queue.
+
+**Cost.** A restarted writer that stalls for 0.7 s while it warms up loses its shards, and gets them back after its probation. Of writers that all start together, each still gets 2.5 s.

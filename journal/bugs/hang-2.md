@@ -19,5 +19,4 @@ A writer that misses servers is now no witness, a shard moves on that ground onl
 
 **Cost.** One more knock for each backend and writer, ten times a second, where a backend has more servers than were knocked at before.
 
-**Left.** These moves take about 3 s, not one. Of two writers, one that alone cannot call the other gets all the shards that it can open, and health names the other. A shard does not move between writers that each miss one of its holders, nor between two sole writers that miss each other.
-The outside checker's `cut-writers` still lets each shard use any gateway while a writer is cut off from all its clients: that writer's own gateway then reaches no shard.
+**Left.** A stuck takeover moves after about 3 s, not one. See [hang-13](hang-13.md) for the writer that others cannot call. Of two writers, one that alone cannot call the other gets all the shards that it can open, and health names the other. A shard does not move between writers that each miss one of its holders, nor between two sole writers that miss each other.

@@ -11,6 +11,9 @@
 **Looked at too.** A rewrite's draft was opened by name at each step and deleted by name: it now stays open, and is checked like the others. A file that turns out to be the journal's open one is scanned again once that is closed, and kept until then.
 Start-up already checked drafts, and the receipts already check their files before each write.
 
+The journal gave a spare its new name, and later opened that name and overwrote it, or deleted it if the disk was full. It now checks the open file, and checks again before it deletes
+(`aFileThatTakesTheNameOfTheNextJournalFileIsNotOverwritten`; no test forces the deletion).
+
 **A wrong guess.** Two of the first tests passed without the fix, because the small simulated disk was scrubbed every second. They now run with a scrubber as slow as on a large disk.
 
 **Test.** `HousekeepingTest`: all five cases fail without the fix. None forces the second scan of an open file.

@@ -1,5 +1,13 @@
 # test-3: checks that were loosened after they failed
 
-**Open, and not yet tried.** From the project's own records: the scenario `cut-writers` (635d519b), `BrokerChaosTest`, two limits of the overload tests, and the scores of `FollowingTest`.
+**Two are restored, and the others are open and untried.** From the project's own records.
 
-The faults behind the first two are [hang-2](hang-2.md) and [hang-10](hang-10.md), which have tests of their own. The checks themselves have not been restored.
+| Check | Now |
+|---|---|
+| `BrokerChaosTest` replaced the bad disk when a takeover waited | Every takeover must end by itself again. The 25 seeds that it runs pass. One of the first 200 met the open case of [hang-10](hang-10.md), which has a test of its own |
+| `cut-writers` let each shard use any gateway while a writer was cut off from all its clients | Each of the other gateways must write to every shard within the usual 2 s. That took a fix of [hang-13](hang-13.md) |
+| Two limits of the overload tests, and the scores of `FollowingTest` | Not restored |
+
+The first `cut-writers` asked it of the cut-off writer's own gateway, which reaches no other writer. Only giving that writer every shard could pass, and every other gateway would then fail. So it was replaced, and not put back.
+
+The run of `BrokerChaosTest` with rot has accepted waits for a damaged block from its start. It could also remove the last file of a second disk, which its own rule forbids; a seed met that, and `Rot` now spares that file.

@@ -40,7 +40,7 @@ def draw_cuts(trial):
         ("both backends", cluster.of("broker", "object-log"), cluster.gateways()),
         ("indexers", cluster.of("indexer"), cluster.gateways()),
         ("another writer", [next(node for node in others if node.role == "writer")], cluster.gateways()),
-        ("all its clients", others, []),
+        ("all its clients", others, others),
     ):
         yield f"{writer} | {name}", [("cut", [writer], peers, True)], through
         yield f"{writer} does not hear {name}", [("cut", peers, [writer], False)], through
@@ -48,12 +48,8 @@ def draw_cuts(trial):
 
 
 def write_through(trial, gateways):
-    """Writes to all shards through each gateway. With none given, each shard may use whichever reaches it."""
-    clients = trial.clients
-    requests = [([node], clients.probe_ids) for node in gateways]
-    requests = requests or [(trial.cluster.gateways(), [id_]) for id_ in clients.probe_ids]
-    with ThreadPoolExecutor(len(requests)) as pool:
-        list(pool.map(lambda request: clients.write_through(*request), requests))
+    with ThreadPoolExecutor(len(gateways)) as pool:
+        list(pool.map(trial.clients.write_everywhere, gateways))
 
 
 def cut_writers(trial):

@@ -6,7 +6,6 @@ import random
 import threading
 import time
 import traceback
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from clients import KEYS, MAPPING, Clients, brief
@@ -148,22 +147,12 @@ class Workload(Clients):
         self.history.add("probe", shard=shard, id=id_)
         return self._produce("p", lambda: [self._upsert(id_)], 0.1)
 
-    def write_through(self, gateways, ids):
-        """Sends one request to all these gateways at once, and again for up to 10 s, until one acknowledges it."""
-        op = self.new_append(self.producer(), 1, "p", [self._upsert(id_) for id_ in ids])
+    def write_everywhere(self, node):
+        """Sends one gateway a write for each shard, again and again for up to 10 s."""
+        op = self.new_append(self.producer(), 1, "p", [self._upsert(id_) for id_ in self.probe_ids])
         began = now()
-
-        def acknowledged():
-            return [tried for tried in op["tries"] if tried["status"] == 200]
-
-        def resend(node):
-            while self.try_append(op, node)["status"] in TRANSIENT and not acknowledged() and now() < began + 10:
-                time.sleep(0.03)
-
-        with ThreadPoolExecutor(len(gateways)) as pool:
-            list(pool.map(resend, gateways))
-        tried = (acknowledged() or op["tries"][::-1])[0]
-        op["tries"].sort(key=lambda tried: tried["t0"])
+        while (tried := self.try_append(op, node))["status"] in TRANSIENT and now() < began + 10:
+            time.sleep(0.03)
         self.history.add("everywhere", **tried | {"t0": began, "took": tried["t1"] - began})
 
     def _shopkeeper(self):

@@ -8,7 +8,6 @@ import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Disk;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -55,9 +54,10 @@ public final class Broker {
             return seal(store, receipts, request.segment());
         });
         network.serve(ReadBlocks.class, request -> read(store, request));
+        RepairIntake repairs = new RepairIntake(store);
         network.serve(RepairBlocks.class, request -> {
             requireName(request.broker());
-            return repair(store, request.blocks());
+            return repairs.store(request.blocks());
         });
     }
 
@@ -131,11 +131,6 @@ public final class Broker {
                 ? store.readUrgently(request.segment(), request.offset(), request.limit(), request.maxBytes())
                 : store.read(request.segment(), request.offset(), request.limit(), request.maxBytes());
         return blocks.thenApply(ReadBlocks.Joined::new);
-    }
-
-    private CompletableFuture<Done> repair(BlockStore store, byte[] joined) {
-        store.requireRoom(true);
-        return store.write(joined, Block.split(joined));
     }
 
     private boolean isDead(SegmentId segment) {

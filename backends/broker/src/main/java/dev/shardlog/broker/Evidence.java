@@ -32,6 +32,10 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
         Witness(String words) {
             this.words = words;
         }
+
+        boolean hasFailed() {
+            return this == LOST || this == EMPTIED || this == HAS_HOLE || this == HAD;
+        }
     }
 
     /** Too few brokers are left unsealed to confirm anything new. A lost one confirms nothing either. */
@@ -78,6 +82,18 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
         return written().stream()
                 .map(holder -> holder.name() + " " + witness(holder).words)
                 .collect(Collectors.joining("; "));
+    }
+
+    /** What an operator can do when all have spoken, and the tail is not proved. */
+    String remedy() {
+        List<String> doubted = written().stream()
+                .filter(holder -> witness(holder).hasFailed())
+                .map(Holder::name)
+                .toList();
+        return count(Witness.HAD) == 1 && doubted.size() == 1
+                ? "If the brokers that have restarted run on their own, latest disks, it never was: then start "
+                        + doubted.getFirst() + " on an empty data folder, and the shard goes on"
+                : "Start one of its brokers on a disk that has it, or on the undamaged disk that it last ran with";
     }
 
     private List<Holder> written() {

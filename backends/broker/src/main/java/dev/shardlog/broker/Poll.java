@@ -72,7 +72,7 @@ final class Poll {
                 .toList();
         return silent.isEmpty()
                 ? "a sound copy of " + peers.registry().describe(segment, evidence.tail(), evidence.tail() + 1)
-                        + ", which may have been acknowledged (" + evidence.testimony() + ")"
+                        + ", which may have been acknowledged (" + evidence.testimony() + "). " + evidence.remedy()
                 : String.join(" or ", silent);
     }
 }

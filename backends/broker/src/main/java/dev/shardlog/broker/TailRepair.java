@@ -7,10 +7,13 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Gives a second copy to every block below a tail that the evidence shows on only one broker. */
 final class TailRepair {
@@ -19,28 +22,54 @@ final class TailRepair {
     /** A lossy network leaves many small holes, and one lost message must not hold up the filling of all the others. */
     private static final int LANES = 16;
 
+    /** A read or a copy that has had no answer yet. */
+    private record Call(CompletableFuture<?> answer, RepairPace pace, Duration patience) {}
+
     private final BrokerPeers peers;
     private final SegmentId segment;
     private final Evidence evidence;
+    private final Function<List<Holder>, RepairPace> paces;
+    private final List<Call> calls = new ArrayList<>();
     private long progressNs;
     private boolean stopped;
 
-    TailRepair(BrokerPeers peers, SegmentId segment, Evidence evidence) {
+    TailRepair(BrokerPeers peers, SegmentId segment, Evidence evidence, Function<List<Holder>, RepairPace> paces) {
         this.peers = peers;
         this.segment = segment;
         this.evidence = evidence;
-        this.progressNs = peers.loop().nowNs();
+        this.paces = paces;
     }
 
-    /** Whether it has copied nothing for so long that a message may have been lost. */
+    /** Whether a message may have been lost. A repair that waits for its turn has none under way. */
     boolean isStalled() {
-        return peers.loop()
-                .hasElapsed(progressNs, peers.loop().timings().sealResend().dividedBy(2));
+        return calls.stream().anyMatch(this::isOverdue);
     }
 
-    /** It begins no further step, and fails. */
+    private boolean isOverdue(Call call) {
+        return peers.loop().hasElapsed(progressNs, call.pace().patience());
+    }
+
+    /** It gives up its room, begins no further step, and fails. */
     void stop() {
         stopped = true;
+        calls.stream().filter(this::isOverdue).toList().forEach(call -> call.pace().ranOut(call.patience()));
+        List.copyOf(calls).forEach(call -> call.answer().completeExceptionally(replaced()));
+    }
+
+    private static Failure replaced() {
+        return Failure.retryable("another repair has taken over");
+    }
+
+    private <T> CompletableFuture<T> call(RepairPace pace, Supplier<CompletableFuture<T>> send) {
+        if (stopped) {
+            return CompletableFuture.failedFuture(replaced());
+        }
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        Call call = new Call(answer, pace, pace.patience());
+        calls.add(call);
+        progressNs = peers.loop().nowNs();
+        peers.loop().when(send.get(), answer::complete, answer::completeExceptionally);
+        return answer.whenComplete((value, failure) -> calls.remove(call));
     }
 
     /** Fails transiently if a broker does. What was copied by then stays, so the next attempt has less to do. */
@@ -67,19 +96,16 @@ final class TailRepair {
             copied.complete(Done.DONE);
             return;
         }
-        if (stopped) {
-            copied.completeExceptionally(Failure.retryable("another repair has taken over"));
-            return;
-        }
+        List<Holder> targets = targets(source);
+        RepairPace pace = paces.apply(targets);
         peers.loop()
                 .when(
-                        peers.read(List.of(source), new ReadBlocks(segment, from, to, STEP_BYTES))
-                                .thenCompose(blocks -> storeElsewhere(source, blocks)
+                        pace.window.use(
+                                () -> call(pace, () -> peers.read(List.of(source), new ReadBlocks(segment, from, to, STEP_BYTES))),
+                                blocks -> blocks.stream().mapToLong(Block::size).sum(),
+                                blocks -> call(pace, () -> storeElsewhere(source, targets, pace, blocks))
                                         .thenApply(done -> blocks.getLast().nextOffset())),
-                        next -> {
-                            progressNs = peers.loop().nowNs();
-                            step(source, next, to, copied);
-                        },
+                        next -> step(source, next, to, copied),
                         copied::completeExceptionally);
     }
 
@@ -95,23 +121,28 @@ final class TailRepair {
     }
 
     /** Offers the blocks to each target, and is content with the first. */
-    private CompletableFuture<Done> storeElsewhere(Holder source, List<Block> blocks) {
+    private CompletableFuture<Done> storeElsewhere(Holder source, List<Holder> targets, RepairPace pace, List<Block> blocks) {
         byte[] joined = Block.join(blocks);
-        List<Holder> targets = targets(source);
         if (targets.isEmpty()) {
             return CompletableFuture.failedFuture(Failure.unknown("segment " + segment + " is only on " + source.name()
                     + ", and waits for another broker to be added"));
         }
         List<String> excuses = new ArrayList<>();
         CompletableFuture<Done> stored = new CompletableFuture<>();
+        long sentNs = peers.loop().nowNs();
         for (Holder target : targets) {
             peers.loop()
                     .when(
                             peers.call(
                                     target.name(),
                                     new RepairBlocks(target.name(), joined),
-                                    peers.loop().timings().brokerCall()),
-                            stored::complete,
+                                    pace.timeout()),
+                            done -> {
+                                if (!stored.isDone()) {
+                                    pace.stepTook(peers.loop().nowNs() - sentNs);
+                                    stored.complete(done);
+                                }
+                            },
                             failure -> {
                                 excuses.add(target.name() + " (" + failure.getMessage() + ")");
                                 if (excuses.size() == targets.size()) {

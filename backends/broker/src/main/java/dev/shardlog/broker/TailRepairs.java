@@ -1,7 +1,9 @@
 package dev.shardlog.broker;
 
+import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.SegmentId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,6 +13,7 @@ final class TailRepairs {
 
     private final BrokerPeers peers;
     private final Map<SegmentId, Running> running = new HashMap<>();
+    private final Map<List<String>, RepairPace> paces = new HashMap<>();
 
     TailRepairs(BrokerPeers peers) {
         this.peers = peers;
@@ -22,12 +25,12 @@ final class TailRepairs {
         if (earlier != null && evidence.needsRepair() && !earlier.repair().isStalled()) {
             return earlier.tail();
         }
+        Running own = new Running(
+                new TailRepair(peers, segment, evidence, this::paceFor), earlier == null ? new CompletableFuture<>() : earlier.tail());
+        running.put(segment, own);
         if (earlier != null) {
             earlier.repair().stop();
         }
-        Running own = new Running(
-                new TailRepair(peers, segment, evidence), earlier == null ? new CompletableFuture<>() : earlier.tail());
-        running.put(segment, own);
         peers.loop()
                 .when(
                         own.repair().run(),
@@ -42,5 +45,10 @@ final class TailRepairs {
                             }
                         });
         return own.tail();
+    }
+
+    private RepairPace paceFor(List<Holder> targets) {
+        return paces.computeIfAbsent(
+                targets.stream().map(Holder::name).sorted().toList(), names -> new RepairPace(peers.loop()));
     }
 }

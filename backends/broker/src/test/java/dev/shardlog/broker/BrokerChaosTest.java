@@ -1,7 +1,6 @@
 package dev.shardlog.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
@@ -144,28 +143,11 @@ class BrokerChaosTest {
             scene.runMillis(20_000);
             if (rots) {
                 deposed.stream().filter(recovering::contains).forEach(this::explainWait);
-            } else if (!recovering.isEmpty()) {
-                replaceBadDisk();
             }
             scene.await("every takeover", recovering::isEmpty);
             scene.runMillis(6000);
             scene.awaitGreen();
             return check();
-        }
-
-        /**
-         * With one bad disk a takeover waits in one case only: that disk has destroyed the only copy of a block, and
-         * another holder has restarted. An old disk there would look the same, and would mean that the block was confirmed.
-         * The runbook's remedy must then be enough.
-         */
-        private void replaceBadDisk() {
-            deposed.stream()
-                    .filter(recovering::contains)
-                    .forEach(writer -> assertThatThrownBy(() -> world.await(
-                                    scene.loglet("S", writer.segment()).findTail()))
-                            .hasMessageContainingAll(
-                                    unreliable + " had it, and has lost it to damage", "has restarted"));
-            scene.brokers.restart(unreliable, scene.brokers.emptyDisk());
         }
 
         /**

@@ -99,6 +99,41 @@ class BrokerDamageTest {
         assertTakeoverWaitsFor("a sound copy of offset 4", "A has damage there");
     }
 
+    /** The byte is in a frame header's checksum, file id, position or length. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6, 14, 19})
+    void damageThatHasTakenNoBlockDoesNotMakeAHoleALoss(int at) {
+        TestAppender writer = writtenWithoutC();
+        scene.appendExceptTo(writer, "A").stopMatching();
+        scene.appendExceptTo(writer, "");
+        scene.client("W").kill();
+        assertThat(writer.durable()).isEqualTo(10);
+        Scene.Place place = scene.placesOf("A", block(writer, 4)).getFirst();
+        scene.brokers.disk("A").flipBit(place.file(), place.at() - 20 + at);
+        files("A", "receipts").forEach(scene.brokers.disk("A")::loseFile);
+        restartWithEmptyDisk("B");
+        scene.runMillis(3000);
+
+        assertThat(scene.world.await(scene.loglet("S", SEGMENT).findTail())).isEqualTo(10);
+        scene.assertReadable(writer, 10);
+    }
+
+    /** The brokers answer just as they do when the damaged block was never confirmed. */
+    @Test
+    void aDamagedCopyBesideAnOldDiskHoldsATakeoverAndNamesTheWayOut() {
+        TestAppender writer = scene.written(3);
+        SimDisk old = scene.brokers.disk("B").copy();
+        scene.appendExceptTo(writer, "C");
+        scene.runMillis(2500);
+        scene.client("W").kill();
+        assertThat(writer.durable()).isEqualTo(4);
+        scene.damage("A", block(writer, 3));
+        scene.brokers.losePowerAndRestart();
+        scene.brokers.restart("B", old);
+
+        assertTakeoverWaitsFor("A had it", "latest disks", "start A on an empty data folder");
+    }
+
     @Test
     void aMissingFileAndAnOldDiskDoNotCutTheLog() {
         SimDisk old = scene.brokers.disk("B").copy();

@@ -12,11 +12,12 @@ import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.TestAppender;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.runtime.Futures;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -313,9 +314,22 @@ class BrokerSealTest {
     }
 
     @Test
-    @KnownBug(id = "hang-6", failsWith = "the copies sent")
     void soIsItOntoASlowBroker() {
         assertRepairedOnce(Duration.ofMillis(1200));
+    }
+
+    @Test
+    void aRepairThatIsSentAgainIsStoredOnce() {
+        byte[] blocks = Block.join(List.of(Block.of(SEGMENT, 3, 1, new byte[20_000])));
+        for (int round = 0; round < 2; round++) {
+            scene.world.await(Futures.all(IntStream.range(0, 5)
+                    .mapToObj(copy -> scene.client("S")
+                            .network()
+                            .call(World.addressOf("C"), new RepairBlocks("C", blocks), Duration.ofSeconds(1)))
+                    .toList()));
+            assertThat(scene.placesOf("C", Block.split(blocks).getFirst())).hasSize(1);
+        }
+        assertThat(scene.holding("C", SEGMENT).held()).isEqualTo(Ranges.of(0, 4));
     }
 
     private void assertRepairedOnce(Duration step) {

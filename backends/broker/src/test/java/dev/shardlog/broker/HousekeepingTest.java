@@ -8,6 +8,7 @@ import dev.shardlog.broker.store.StorageTuning;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.TestAppender;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,33 @@ class HousekeepingTest {
 
         scene.runMillis(15_000);
         scene.assertHolds("A", kept, 1);
+    }
+
+    @Test
+    void aFileThatTakesTheNameOfTheNextJournalFileIsNotOverwritten() {
+        TestAppender kept = scene.written(SEGMENT, 1, SMALL.fileBytes());
+        scene.registry.end(SEGMENT, 1);
+        scene.runMillis(8000);
+        String spare = makeSpare();
+        TestAppender later = scene.open(new SegmentId(2, 1, 0));
+        loseTheOthers();
+        scene.runMillis(600);
+        scene.registry.trim(DOOMED);
+        scene.runMillis(300);
+        byte[] contents = disk.peek(spare);
+
+        later.append(1, SMALL.fileBytes());
+        scene.await("the spare has a new name", () -> !disk.list().contains(spare));
+        String next = disk.list().stream()
+                .filter(name -> Arrays.equals(disk.peek(name), contents))
+                .findFirst()
+                .orElseThrow();
+        disk.swapFiles(fileOf(kept), next);
+        later.append(1, SMALL.fileBytes());
+
+        scene.runMillis(15_000);
+        scene.assertHolds("A", kept, 1);
+        scene.assertHolds("A", later, 2);
     }
 
     @Test

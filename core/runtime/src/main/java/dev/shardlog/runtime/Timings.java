@@ -156,6 +156,11 @@ public record Timings(double scale) {
         return millis(400);
     }
 
+    /** The same for a writer that the metadata leader reaches, and that other writers try because a client does not. */
+    public Duration seclusion() {
+        return millis(1200);
+    }
+
     /** How long a takeover may take before it announces its first segment, so as to overlap its seal and its commit. */
     public Duration slowSeal() {
         return millis(150);

@@ -124,8 +124,11 @@ final class FailureDetector {
     }
 
     private long allowedSilenceNs(Member member, Watch watch, boolean widespread) {
-        if (widespread || !loop.hasBeenAwake(watch.upSinceNs(), timings.settling())) {
+        if (widespread) {
             return timings.patientSilence().toNanos();
+        }
+        if (!hasSettled(member)) {
+            return (hasShardsForAnother(member) ? timings.nodeSilence() : timings.patientSilence()).toNanos();
         }
         // Writes wait for as long as a writer is silent. Those who call the other roles go elsewhere without a verdict.
         // But a takeover needs one on the service that held the shard, which a lost zone takes along with the writer.
@@ -135,6 +138,17 @@ final class FailureDetector {
                 UNUSUAL * watch.longestGapNs(),
                 (urgent ? timings.steadySilence() : timings.nodeSilence()).toNanos(),
                 timings.nodeSilence().toNanos());
+    }
+
+    private boolean hasSettled(Member member) {
+        return loop.hasBeenAwake(heartbeats.of(member).upSinceNs(), timings.settling());
+    }
+
+    /** A writer that has restarted keeps its shards. Their writes need not wait for a cold one if a warm one is there. */
+    private boolean hasShardsForAnother(Member member) {
+        return member.role() == Role.WRITER
+                && feed.state().members(Role.WRITER).stream().anyMatch(other -> other.up() && hasSettled(other))
+                && feed.state().shards().stream().anyMatch(shard -> shard.owner().equals(member.name()));
     }
 
     private boolean hasLostWriter(String zone) {

@@ -51,6 +51,9 @@ final class Fitness {
     /** By shard, the last takeover that was seen under way. */
     private final Map<Integer, Attempt> takeovers = new HashMap<>();
 
+    /** When each writer was last seen to have been silent for as long as a cut link. */
+    private final Map<String, Long> stalledNs = new HashMap<>();
+
     private boolean moving;
 
     Fitness(Loop loop, Network network, Consensus consensus, Feed feed, Heartbeats heartbeats) {
@@ -108,6 +111,9 @@ final class Fitness {
     /** Followers note who was down too, so that a probation outlasts an election. */
     private void check() {
         for (Member writer : feed.state().members(Role.WRITER)) {
+            if (loop.hasBeenAwake(heartbeats.of(writer).heardNs(), timings.linkSilence())) {
+                stalledNs.put(writer.name(), loop.awakeNs());
+            }
             Long earlier = runs.put(writer.name(), writer.incarnation());
             if (earlier != null && earlier != writer.incarnation()) {
                 health.forget(writer.name());
@@ -217,7 +223,15 @@ final class Fitness {
                 .map(Member::name)
                 .filter(name -> misses.getOrDefault(name, 0L) >= Math.min(2, up.size() - 1))
                 .collect(Collectors.toSet());
-        return secluded.size() == up.size() ? Set.of() : secluded;
+        return secluded.size() == up.size()
+                ? Set.of()
+                : secluded.stream().filter(this::hasRunThroughout).collect(Collectors.toSet());
+    }
+
+    /** Others miss a writer that is paused or starved too, and that one is left to the {@link FailureDetector}. */
+    private boolean hasRunThroughout(String writer) {
+        Long sinceNs = stalledNs.get(writer);
+        return sinceNs == null || loop.hasBeenAwake(sinceNs, timings.seclusion());
     }
 
     private Optional<String> dialFailure(Member node) {

@@ -101,7 +101,7 @@ final class Contacts {
     List<String> missed() {
         Stream<String> writers = doubtedNs.entrySet().stream()
                 .filter(doubt ->
-                        loop.hasBeenAwake(doubt.getValue(), loop.timings().patientSilence()))
+                        loop.hasBeenAwake(doubt.getValue(), loop.timings().seclusion()))
                 .map(Map.Entry::getKey);
         return Stream.concat(writers, missedServers()).toList();
     }

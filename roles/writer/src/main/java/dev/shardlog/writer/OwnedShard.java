@@ -34,6 +34,8 @@ final class OwnedShard {
     final int epoch;
     final Progress progress;
 
+    long gainedNs;
+
     /** The last order seen for it. */
     long order;
 

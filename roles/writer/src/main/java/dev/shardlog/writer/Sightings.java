@@ -6,6 +6,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.log.ShardLog;
+import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.reader.AskApplied;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * Looks for anyone who has seen a shard's log go further than a takeover has found it. That can be so after two
- * holders of its open segment were declared lost, or when the tail had to be found in a bucket. The shard then waits rather
+ * holders of its open segment were declared lost, or when the tail had to be found in a bucket or on restarted brokers. The shard then waits rather
  * than give a position twice.
  */
 final class Sightings {
@@ -64,13 +65,25 @@ final class Sightings {
         return state.shard(shard).chain().unended().stream()
                 .filter(segment -> state.backend(segment.backend()).servedBy() == Role.OBJECT_LOG)
                 .flatMap(segment -> segment.placement().holders().stream())
-                .anyMatch(holder -> {
-                    Member service = state.members().get(holder.name());
-                    return service == null
-                            || !service.up()
-                            || service.incarnation() != holder.incarnation()
-                            || state.fences().contains(holder.incarnation());
-                });
+                .anyMatch(holder -> hasEnded(holder, state));
+    }
+
+    /** Whether two brokers have ended the run that a shard's last writes went to, so that their disks are the only evidence. */
+    static boolean isTailFromDisks(ClusterState state, int shard) {
+        return state.shard(shard).chain().unended().stream()
+                .filter(segment -> state.backend(segment.backend()).servedBy() == Role.BROKER)
+                .anyMatch(segment -> segment.placement().holders().stream()
+                                .filter(holder -> holder.incarnation() != 0 && hasEnded(holder, state))
+                                .count()
+                        > 1);
+    }
+
+    private static boolean hasEnded(Holder holder, ClusterState state) {
+        Member server = state.members().get(holder.name());
+        return server == null
+                || !server.up()
+                || server.incarnation() != holder.incarnation()
+                || state.fences().contains(holder.incarnation());
     }
 
     /** After two brokers were lost: succeeds if nobody has seen position {@code end}. Otherwise it says what the shard waits for. */
@@ -84,8 +97,8 @@ final class Sightings {
         return judge(asked, end, "the disk of a lost broker");
     }
 
-    /** The same for a tail from a bucket. That is part of every failover, so it hears only those who answer at once. */
-    CompletableFuture<Done> requireNoneBeyondBucket(long end, int shard, ClusterState state) {
+    /** The same for a tail from a bucket or from disks. That is part of ordinary failovers, so it hears only those who answer at once. */
+    CompletableFuture<Done> requireNoneBeyondStored(long end, int shard, ClusterState state, String missing) {
         List<CompletableFuture<Sighting>> asked = askConsumers(shard, state);
         state.members(Role.WRITER).stream()
                 .filter(Member::up)
@@ -93,7 +106,7 @@ final class Sightings {
         // One that has been heard need not answer in time again.
         asked.replaceAll(sighting ->
                 sighting.thenApply(seen -> furthestHeard.merge(shard, seen, BinaryOperator.maxBy(BY_REACH))));
-        return judge(asked, end, "an object that its bucket lacks");
+        return judge(asked, end, missing);
     }
 
     private List<CompletableFuture<Sighting>> askConsumers(int shard, ClusterState state) {

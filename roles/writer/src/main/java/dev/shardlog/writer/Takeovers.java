@@ -1,8 +1,7 @@
 package dev.shardlog.writer;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.shardlog.cluster.ChainCommand;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Losses;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Shard;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
 final class Takeovers {
     private static final Logger LOG = LoggerFactory.getLogger(Takeovers.class);
     private static final Duration PAUSE = Duration.ofMillis(50);
+
+    private static final Duration ATTEMPT_GAP = Duration.ofMillis(1);
 
     /** Between takeovers of a shard whose stored state is broken. */
     private static final Duration BROKEN_PAUSE = Duration.ofSeconds(1);
@@ -40,6 +42,7 @@ final class Takeovers {
     private final Sightings sightings;
     private final TableBudget tables;
     private final ShardLog.Owner events;
+    private int pausing;
 
     Takeovers(
             Loop loop,
@@ -62,6 +65,7 @@ final class Takeovers {
 
     void begin(List<OwnedShard> gained) {
         if (!gained.isEmpty()) {
+            gained.forEach(owned -> owned.gainedNs = loop.nowNs());
             gained.forEach(this::takeOver);
             loop.schedule(loop.timings().slowSeal(), () -> announce(gained));
         }
@@ -109,23 +113,37 @@ final class Takeovers {
                                             bytes -> claim(owned, bytes))
                                     .run();
                         })
-                        .thenCompose(found -> wasInDoubt || Losses.isTailInDoubt(metadata.state(), owned.number)
-                                ? sightings
-                                        .requireNoneFrom(found.end(), owned, metadata.state())
-                                        .thenApply(none -> found)
-                                : Sightings.isTailFromBucket(metadata.state(), owned.number)
-                                        ? sightings
-                                                .requireNoneBeyondBucket(found.end(), owned.number, metadata.state())
-                                                .thenApply(none -> found)
-                                        : completedFuture(found)),
+                        .thenCompose(found -> askWitnesses(owned, found.end(), wasInDoubt).thenApply(none -> found)),
                 found -> resume(owned, found),
                 failure -> {
                     LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());
                     tables.release(owned);
                     owned.waitFor(failure.getMessage());
-                    loop.schedule(
-                            failure.kind() == Failure.Kind.INTERNAL ? BROKEN_PAUSE : PAUSE, () -> takeOver(owned));
+                    pausing++;
+                    loop.schedule(failure.kind() == Failure.Kind.INTERNAL ? BROKEN_PAUSE : pause(owned), () -> {
+                        pausing--;
+                        takeOver(owned);
+                    });
                 });
+    }
+
+    /** Many shards that have been stuck for long share a rate of attempts. */
+    private Duration pause(OwnedShard owned) {
+        long pauseNs = Math.min((loop.nowNs() - owned.gainedNs) / 4, pausing * ATTEMPT_GAP.toNanos());
+        return Duration.ofNanos(Math.clamp(pauseNs, PAUSE.toNanos(), BROKEN_PAUSE.toNanos()));
+    }
+
+    private CompletableFuture<Done> askWitnesses(OwnedShard owned, long end, boolean wasInDoubt) {
+        ClusterState state = metadata.state();
+        if (wasInDoubt || Losses.isTailInDoubt(state, owned.number)) {
+            return sightings.requireNoneFrom(end, owned, state);
+        }
+        if (Sightings.isTailFromBucket(state, owned.number)) {
+            return sightings.requireNoneBeyondStored(end, owned.number, state, "an object that its bucket lacks");
+        }
+        return Sightings.isTailFromDisks(state, owned.number)
+                ? sightings.requireNoneBeyondStored(end, owned.number, state, "the latest disk of one of its brokers")
+                : Done.now();
     }
 
     private void claim(OwnedShard owned, long bytes) {

@@ -5,6 +5,7 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Detour;
@@ -57,7 +58,6 @@ final class AvailabilityTest {
     }
 
     @Test
-    @KnownBug(id = "hang-13", failsWith = "the owner a second after it froze")
     void aWriterThatFreezesJustAfterJoiningLosesItsShardsWithinASecond() {
         Scene scene = withTwoWriters(2, BROKERS);
         String owner = scene.owner(0);
@@ -69,6 +69,24 @@ final class AvailabilityTest {
         scene.cluster.node(owner).pause();
         scene.runMillis(1000);
         assertThat(scene.owner(0)).as("the owner a second after it froze").isNotEqualTo(owner);
+    }
+
+    @Test
+    @KnownBug(id = "hang-13", failsWith = "the longest wait")
+    void aWriterWhoseAppendsAloneAreLostLosesItsShardsInTime() {
+        Scene scene = withTwoWriters(2, BROKERS);
+        SteadyWrites writes = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(100));
+        scene.runMillis(1000);
+        String owner = scene.owner(0);
+        scene.world
+                .wires()
+                .drop(scene.between(owner, "broker", false)
+                        .or(scene.between(owner, "object-log", false))
+                        .and(message -> !(message.request() instanceof MetadataProtocol.Knock)));
+        scene.runMillis(10_000);
+
+        assertThat(scene.owner(0)).isNotEqualTo(owner);
+        assertThat(writes.longestWait(List.of(0))).as("the longest wait").isLessThan(Duration.ofSeconds(2));
     }
 
     @Test
@@ -127,7 +145,10 @@ final class AvailabilityTest {
                         && message.to().equals("writer-2")
                         && !message.from().startsWith("metadata"));
 
+        SteadyWrites writes = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(100));
+
         assertEveryShardWrites(scene, "shards leave a writer that only the metadata members can call");
+        assertThat(writes.longestWait(scene.clients.allShards())).isLessThan(Duration.ofSeconds(2));
     }
 
     @ParameterizedTest

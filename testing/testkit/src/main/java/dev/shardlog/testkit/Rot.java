@@ -96,7 +96,8 @@ public final class Rot {
             case MISSING_FILE -> blocksIn(file, disk.peek(file), 0, Integer.MAX_VALUE);
             default -> blocksIn(file, disk.peek(file), sector, sector + Disk.SECTOR_BYTES);
         };
-        if (!hit.stream().allMatch(block -> survivesWithout(name, block, held))) {
+        if ((fault == StorageFault.MISSING_FILE && isAllThatIsOn(disk, file))
+                || !hit.stream().allMatch(block -> survivesWithout(name, block, held))) {
             return "spared";
         }
         strikes++;
@@ -109,6 +110,14 @@ public final class Rot {
             fleet.restart(name);
         }
         return done;
+    }
+
+    /** Without that file the disk would be an empty one, and only the unreliable broker's is ever lost. */
+    private static boolean isAllThatIsOn(SimDisk disk, String file) {
+        return disk.list().stream()
+                .filter(other -> !other.equals(file))
+                .allMatch(other -> other.contains(".blocks")
+                        && blocksIn(other, disk.peek(other), 0, Integer.MAX_VALUE).isEmpty());
     }
 
     private boolean survivesWithout(String struck, Key block, Map<String, Set<Key>> held) {

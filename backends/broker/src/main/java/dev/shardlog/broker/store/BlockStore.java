@@ -47,7 +47,9 @@ public final class BlockStore {
                 }
             }
         }
-        this.beganDamaged = catalog.damageFound() > 0;
+        this.beganDamaged = folder.files().stream()
+                .map(Startup.Found::scan)
+                .anyMatch(scan -> scan != null && scan.mayHaveLostBlocks());
         Salvager salvager = new Salvager(loop, disk, catalog, tuning);
         Regrouper regrouper = new Regrouper(loop, disk, catalog, space, tuning);
         new FileScrubber(loop, disk, catalog, tuning).start();
@@ -106,7 +108,7 @@ public final class BlockStore {
         return catalog.damaged(segment);
     }
 
-    /** Whether the start found damage in a file that had no index to say what it held. */
+    /** Whether the start found damage that may have taken blocks, in a file that had no index to say which. */
     boolean beganDamaged() {
         return beganDamaged;
     }

@@ -4,6 +4,7 @@ import dev.shardlog.loglet.Block;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,18 +34,28 @@ final class FileFrames {
 
     /** Writes a frame of joined blocks, without syncing, and returns the position of the next. */
     static int write(PageWriter out, Disk.File file, long id, int position, List<byte[]> parts) throws IOException {
-        byte[] header = new byte[HEADER_BYTES];
-        Bytes.putLong(header, FILE_AT, id);
-        Bytes.putInt(header, POSITION_AT, position);
-        Bytes.putInt(
-                header, LENGTH_AT, parts.stream().mapToInt(part -> part.length).sum());
-        Bytes.stamp(header);
         out.start(file, position);
-        out.put(header);
+        out.put(header(id, position, parts.stream().mapToInt(part -> part.length).sum()));
         for (byte[] part : parts) {
             BlockMask.put(out, part, id);
         }
         return out.finish();
+    }
+
+    private static byte[] header(long id, int position, int length) {
+        byte[] header = new byte[HEADER_BYTES];
+        Bytes.putLong(header, FILE_AT, id);
+        Bytes.putInt(header, POSITION_AT, position);
+        Bytes.putInt(header, LENGTH_AT, length);
+        return Bytes.stamp(header);
+    }
+
+    /** Whether what is left of a damaged header vouches for this length: by its checksum, or by all of its other fields. */
+    static boolean hadLength(PageReader in, Disk.File file, long id, int position, int length) throws IOException {
+        byte[] found = in.read(file, position, HEADER_BYTES, 0);
+        byte[] sound = header(id, position, length);
+        return Arrays.equals(found, 0, FILE_AT, sound, 0, FILE_AT)
+                || Arrays.equals(found, FILE_AT, HEADER_BYTES, sound, FILE_AT, HEADER_BYTES);
     }
 
     /** The length of the blocks of the file's frame at a position, or -1 if no sound header of one lies there. */

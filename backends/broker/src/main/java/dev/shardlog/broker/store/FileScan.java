@@ -49,6 +49,14 @@ final class FileScan {
     private int blocksEnd = FileFrames.FIRST_AT;
     private boolean lastFrameIsWhole = true;
 
+    /** The bytes of the sound blocks that were found since the last frame with a sound header. */
+    private int strayBytes;
+
+    /** Where a closed file's header says that its frames end, or 0. */
+    private int closedAt;
+
+    private boolean hasGap;
+
     FileScan(PageReader in, long id) {
         this.in = in;
         this.id = id;
@@ -77,7 +85,9 @@ final class FileScan {
             if (frame != null && frame.fileId() == id) {
                 scanFrame(file, frame.length());
             } else {
-                if (search(file, page, page + PageWriter.PAGE_BYTES, limit) > 0) {
+                int found = search(file, page, page + PageWriter.PAGE_BYTES, limit);
+                strayBytes += found;
+                if (found > 0) {
                     worsen(Verdict.UNTIDY);
                 }
                 page += PageWriter.PAGE_BYTES;
@@ -96,6 +106,12 @@ final class FileScan {
 
     Verdict verdict() {
         return verdict;
+    }
+
+    /** Whether the damage may have taken a block. It has not if every frame is known to be filled with sound ones. */
+    boolean mayHaveLostBlocks() {
+        boolean endsWhole = lastFrameIsWhole && strayBytes == 0 && (closedAt == 0 || closedAt == framesEnd);
+        return verdict == Verdict.DAMAGED && (hasGap || metUnreadable || !endsWhole);
     }
 
     /** Whether a sector could not be read. That may pass, so a later scan may find more. */
@@ -119,7 +135,8 @@ final class FileScan {
             if (header.id() == id && header.isClosed()) {
                 // A closed file is scanned only because some part of it has failed a check.
                 worsen(Verdict.DAMAGED);
-                limit = Math.min(limit, header.framesEnd());
+                closedAt = header.framesEnd();
+                limit = Math.min(limit, closedAt);
             }
         }
         page = FileFrames.FIRST_AT;
@@ -136,7 +153,9 @@ final class FileScan {
         if (!lastFrameIsWhole || page != framesEnd) {
             // A frame is begun only when the one before it is synced.
             worsen(Verdict.DAMAGED);
+            hasGap |= !lastFrameIsWhole || !isOneWholeFrameBehind(file);
         }
+        strayBytes = 0;
         int bodyAt = page + FileFrames.HEADER_BYTES;
         int end = (int) Math.min(limit, (long) bodyAt + length);
         lastFrameIsWhole = search(file, bodyAt, end, end) == length;
@@ -145,6 +164,13 @@ final class FileScan {
         }
         framesEnd = PageWriter.roundUp(Math.max(bodyAt, end));
         page = framesEnd;
+    }
+
+    /** Whether the pages since the last sound header hold one frame that has lost nothing but its header. */
+    private boolean isOneWholeFrameBehind(Disk.File file) throws IOException {
+        return blocksEnd == framesEnd + FileFrames.HEADER_BYTES + strayBytes
+                && PageWriter.roundUp(blocksEnd) == page
+                && FileFrames.hadLength(in, file, id, framesEnd, strayBytes);
     }
 
     /** Takes the sound blocks that start from {@code from} up to {@code to} and end by {@code end}. Gives their bytes. */

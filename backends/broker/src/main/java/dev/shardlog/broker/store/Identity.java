@@ -12,9 +12,13 @@ record Identity(String name, long idInHeader, boolean mayLackHeader) {
     /** A file that has gone missing holds nothing, so it passes, and is made anew. */
     boolean isOn(Disk disk) throws IOException {
         try (Disk.File file = disk.openDirect(name)) {
-            FileIndex.Header header = FileIndex.header(new PageReader(PageWriter.PAGE_BYTES), file, idInHeader);
-            return header == null ? mayLackHeader || file.size() <= FileFrames.FIRST_AT : header.id() == idInHeader;
+            return isIn(file);
         }
+    }
+
+    boolean isIn(Disk.File file) throws IOException {
+        FileIndex.Header header = FileIndex.header(new PageReader(PageWriter.PAGE_BYTES), file, idInHeader);
+        return header == null ? mayLackHeader || file.size() <= FileFrames.FIRST_AT : header.id() == idInHeader;
     }
 
     /** Returns false, and leaves the file, if it may be another. */

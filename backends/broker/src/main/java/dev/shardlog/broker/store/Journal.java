@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -172,8 +173,15 @@ final class Journal {
     private CompletableFuture<Opened> openOn(Worker worker, PageWriter out) {
         long id = loop.random().nextLong();
         catalog.beingWritten().add(id);
-        return recycle(worker, space.takeSpare(), id)
-                .thenCompose(done -> worker.run(() -> open(out, id)))
+        DataFile spare = space.takeSpare();
+        Identity expected = new Identity(DataFile.nameOf(id), spare == null ? id : spare.idInHeader, false);
+        return recycle(worker, spare, id)
+                .thenCompose(done -> worker.run(() -> open(out, id, expected)))
+                .thenCompose(opened -> opened.map(CompletableFuture::completedFuture).orElseGet(() -> {
+                    catalog.beingWritten().remove(id);
+                    catalog.adopt(id, 0);
+                    return openOn(worker, out);
+                }))
                 .whenComplete((opened, diskFull) -> {
                     if (diskFull != null) {
                         catalog.beingWritten().remove(id);
@@ -202,18 +210,24 @@ final class Journal {
                 });
     }
 
-    private Opened open(PageWriter out, long id) throws IOException {
-        String name = DataFile.nameOf(id);
-        Disk.File handle = disk.openDirect(name);
+    /** Gives nothing, and leaves the file, if the name has come to hold another. */
+    private Optional<Opened> open(PageWriter out, long id, Identity expected) throws IOException {
+        Disk.File handle = disk.openDirect(expected.name());
+        if (!expected.isIn(handle)) {
+            handle.close();
+            return Optional.empty();
+        }
         try {
             disk.syncFolder();
             FileIndex.begin(out, handle, id);
         } catch (Failure diskFull) {
             handle.close();
-            disk.delete(name);
-            throw diskFull;
+            if (expected.delete(disk) || new Identity(expected.name(), id, false).delete(disk)) {
+                throw diskFull;
+            }
+            return Optional.empty();
         }
-        return new Opened(id, handle, handle.size());
+        return Optional.of(new Opened(id, handle, handle.size()));
     }
 
     private void closeIfDue(Current closing) {

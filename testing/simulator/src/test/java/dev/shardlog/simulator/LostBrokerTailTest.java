@@ -1,0 +1,67 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.log.Segment;
+import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.Rot;
+import dev.shardlog.testkit.SimDisk;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Two brokers confirm a write and lose power. One's copy rots, which looks like a torn write, and the other's disk is lost. */
+class LostBrokerTailTest {
+    private static Scene scene(int indexers) {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, indexers, Duration.ofHours(1)), BROKERS);
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(SimCluster.OBJECTS, true)));
+        scene.cluster.node("broker-3").kill();
+        scene.runMillis(3000);
+        return scene;
+    }
+
+    private static void assertWaitsUntilTheDiskIsBack(Scene scene, String because) {
+        Segment open = scene.open(0);
+        scene.cluster.names(Role.WRITER, Role.BROKER).forEach(name -> scene.cluster.node(name).kill());
+        SimDisk rotten = scene.cluster.node("broker-1").disk();
+        rotten.losePower();
+        Rot.destroy(rotten, open.id(), open.offsetOf(1));
+        SimDisk lost = scene.cluster.node("broker-2").disk();
+        scene.cluster.start("broker-2", new SimDisk(scene.world.random()));
+        scene.cluster.names().stream()
+                .filter(name -> !scene.cluster.node(name).alive())
+                .forEach(scene.cluster::reboot);
+        scene.runMillis(10_000);
+        assertThat(scene.shard(0).isOpen()).as("the shard has opened short").isFalse();
+        assertThat(scene.cluster.condition(scene.owner(0)).waitingFor()).contains(because);
+
+        scene.cluster.node("broker-2").kill();
+        scene.cluster.start("broker-2", lost);
+        scene.until("it opens", () -> scene.shard(0).isOpen());
+        assertThat(scene.open(0).start()).isEqualTo(2);
+    }
+
+    @Test
+    void anIndexerIsAWitness() {
+        Scene scene = scene(1);
+        Http http = new Http(scene.cluster, "shopper");
+        http.await("PUT /shop/_doc/first", "{}");
+        scene.runMillis(2000);
+        http.await("PUT /shop/_doc/lost", "{}");
+
+        assertWaitsUntilTheDiskIsBack(scene, "indexer-1 has applied them");
+    }
+
+    @Test
+    @KnownBug(id = "loss-20", failsWith = "the shard has opened short")
+    void noPositionIsGivenAgainWhenNobodyHasSeenIt() {
+        Scene scene = scene(0);
+        scene.call(0).await();
+        scene.runMillis(2000);
+        scene.call(0).await();
+
+        assertWaitsUntilTheDiskIsBack(scene, "");
+    }
+}
