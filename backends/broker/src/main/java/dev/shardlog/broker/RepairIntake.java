@@ -38,7 +38,8 @@ final class RepairIntake {
             CompletableFuture<Done> earlier = queued.get(Place.of(block));
             if (earlier != null) {
                 awaited.add(earlier);
-            } else if (held.computeIfAbsent(block.segment(), store::held).reachFrom(block.offset()) < block.nextOffset()) {
+            } else if (held.computeIfAbsent(block.segment(), store::held).reachFrom(block.offset())
+                    < block.nextOffset()) {
                 fresh.add(block);
             }
         }

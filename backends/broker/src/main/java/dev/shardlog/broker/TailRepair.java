@@ -52,7 +52,10 @@ final class TailRepair {
     /** It gives up its room, begins no further step, and fails. */
     void stop() {
         stopped = true;
-        calls.stream().filter(this::isOverdue).toList().forEach(call -> call.pace().ranOut(call.patience()));
+        calls.stream()
+                .filter(this::isOverdue)
+                .toList()
+                .forEach(call -> call.pace().ranOut(call.patience()));
         List.copyOf(calls).forEach(call -> call.answer().completeExceptionally(replaced()));
     }
 
@@ -101,7 +104,10 @@ final class TailRepair {
         peers.loop()
                 .when(
                         pace.window.use(
-                                () -> call(pace, () -> peers.read(List.of(source), new ReadBlocks(segment, from, to, STEP_BYTES))),
+                                () -> call(
+                                        pace,
+                                        () -> peers.read(
+                                                List.of(source), new ReadBlocks(segment, from, to, STEP_BYTES))),
                                 blocks -> blocks.stream().mapToLong(Block::size).sum(),
                                 blocks -> call(pace, () -> storeElsewhere(source, targets, pace, blocks))
                                         .thenApply(done -> blocks.getLast().nextOffset())),
@@ -121,7 +127,8 @@ final class TailRepair {
     }
 
     /** Offers the blocks to each target, and is content with the first. */
-    private CompletableFuture<Done> storeElsewhere(Holder source, List<Holder> targets, RepairPace pace, List<Block> blocks) {
+    private CompletableFuture<Done> storeElsewhere(
+            Holder source, List<Holder> targets, RepairPace pace, List<Block> blocks) {
         byte[] joined = Block.join(blocks);
         if (targets.isEmpty()) {
             return CompletableFuture.failedFuture(Failure.unknown("segment " + segment + " is only on " + source.name()
@@ -133,10 +140,7 @@ final class TailRepair {
         for (Holder target : targets) {
             peers.loop()
                     .when(
-                            peers.call(
-                                    target.name(),
-                                    new RepairBlocks(target.name(), joined),
-                                    pace.timeout()),
+                            peers.call(target.name(), new RepairBlocks(target.name(), joined), pace.timeout()),
                             done -> {
                                 if (!stored.isDone()) {
                                     pace.stepTook(peers.loop().nowNs() - sentNs);

@@ -26,7 +26,8 @@ final class TailRepairs {
             return earlier.tail();
         }
         Running own = new Running(
-                new TailRepair(peers, segment, evidence, this::paceFor), earlier == null ? new CompletableFuture<>() : earlier.tail());
+                new TailRepair(peers, segment, evidence, this::paceFor),
+                earlier == null ? new CompletableFuture<>() : earlier.tail());
         running.put(segment, own);
         if (earlier != null) {
             earlier.repair().stop();

@@ -148,7 +148,8 @@ final class FailureDetector {
     private boolean hasShardsForAnother(Member member) {
         return member.role() == Role.WRITER
                 && feed.state().members(Role.WRITER).stream().anyMatch(other -> other.up() && hasSettled(other))
-                && feed.state().shards().stream().anyMatch(shard -> shard.owner().equals(member.name()));
+                && feed.state().shards().stream()
+                        .anyMatch(shard -> shard.owner().equals(member.name()));
     }
 
     private boolean hasLostWriter(String zone) {

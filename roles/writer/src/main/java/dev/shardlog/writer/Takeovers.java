@@ -113,7 +113,8 @@ final class Takeovers {
                                             bytes -> claim(owned, bytes))
                                     .run();
                         })
-                        .thenCompose(found -> askWitnesses(owned, found.end(), wasInDoubt).thenApply(none -> found)),
+                        .thenCompose(found ->
+                                askWitnesses(owned, found.end(), wasInDoubt).thenApply(none -> found)),
                 found -> resume(owned, found),
                 failure -> {
                     LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());

@@ -24,7 +24,9 @@ class LostBrokerTailTest {
 
     private static void assertWaitsUntilTheDiskIsBack(Scene scene, String because) {
         Segment open = scene.open(0);
-        scene.cluster.names(Role.WRITER, Role.BROKER).forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster
+                .names(Role.WRITER, Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).kill());
         SimDisk rotten = scene.cluster.node("broker-1").disk();
         rotten.losePower();
         Rot.destroy(rotten, open.id(), open.offsetOf(1));

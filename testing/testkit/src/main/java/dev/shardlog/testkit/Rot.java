@@ -117,7 +117,8 @@ public final class Rot {
         return disk.list().stream()
                 .filter(other -> !other.equals(file))
                 .allMatch(other -> other.contains(".blocks")
-                        && blocksIn(other, disk.peek(other), 0, Integer.MAX_VALUE).isEmpty());
+                        && blocksIn(other, disk.peek(other), 0, Integer.MAX_VALUE)
+                                .isEmpty());
     }
 
     private boolean survivesWithout(String struck, Key block, Map<String, Set<Key>> held) {

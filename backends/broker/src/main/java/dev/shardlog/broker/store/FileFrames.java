@@ -35,7 +35,8 @@ final class FileFrames {
     /** Writes a frame of joined blocks, without syncing, and returns the position of the next. */
     static int write(PageWriter out, Disk.File file, long id, int position, List<byte[]> parts) throws IOException {
         out.start(file, position);
-        out.put(header(id, position, parts.stream().mapToInt(part -> part.length).sum()));
+        out.put(header(
+                id, position, parts.stream().mapToInt(part -> part.length).sum()));
         for (byte[] part : parts) {
             BlockMask.put(out, part, id);
         }

@@ -177,11 +177,12 @@ final class Journal {
         Identity expected = new Identity(DataFile.nameOf(id), spare == null ? id : spare.idInHeader, false);
         return recycle(worker, spare, id)
                 .thenCompose(done -> worker.run(() -> open(out, id, expected)))
-                .thenCompose(opened -> opened.map(CompletableFuture::completedFuture).orElseGet(() -> {
-                    catalog.beingWritten().remove(id);
-                    catalog.adopt(id, 0);
-                    return openOn(worker, out);
-                }))
+                .thenCompose(
+                        opened -> opened.map(CompletableFuture::completedFuture).orElseGet(() -> {
+                            catalog.beingWritten().remove(id);
+                            catalog.adopt(id, 0);
+                            return openOn(worker, out);
+                        }))
                 .whenComplete((opened, diskFull) -> {
                     if (diskFull != null) {
                         catalog.beingWritten().remove(id);
