@@ -16,6 +16,8 @@ The windows of known pipelines grow too, so a writer that is over its budget tak
 **Rejected.** Forgetting early would be safe and kinder to new producers, but weakens the promise of 16,384. Reading idle producers back from the log on demand would make a cut need its old backend.
 
 **Tests.** `ProducerTableTest.theTablesOfAllShardsFitInHalfOfASmallWritersHeap` and `WriterMemoryTest`. The pacing of checkpoints has no test of its own.
+On real processes with 30,000 jobs, the first 3,800 were taken. A failover, a restart, a switch and a fallback then stopped no node, and every resend got its first acks.
+That heir had no room left for a new producer, so the limit was lowered by a fourteenth.
 
 **Cost.** At the budget, new producers get 429 until old ones have been idle for a day, or a writer is added. That is about where the old writer died with no failover at all. Speed was not measured.
 

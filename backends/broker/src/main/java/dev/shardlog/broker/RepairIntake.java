@@ -8,10 +8,8 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Stores each block of a repair once, however often it is sent. A slow disk would otherwise fall behind its own resends. */
@@ -32,7 +30,7 @@ final class RepairIntake {
     /** Completes once all of these blocks are synced here. */
     CompletableFuture<Done> store(byte[] joined) {
         Map<SegmentId, Ranges> held = new HashMap<>();
-        Set<CompletableFuture<Done>> awaited = new LinkedHashSet<>();
+        List<CompletableFuture<Done>> awaited = new ArrayList<>();
         List<Block> fresh = new ArrayList<>();
         for (Block block : Block.split(joined)) {
             CompletableFuture<Done> earlier = queued.get(Place.of(block));
@@ -50,6 +48,6 @@ final class RepairIntake {
             places.forEach(place -> queued.put(place, synced));
             awaited.add(synced.whenComplete((done, diskFull) -> places.forEach(queued::remove)));
         }
-        return Futures.all(List.copyOf(awaited)).thenApply(all -> Done.DONE);
+        return Futures.all(awaited).thenApply(all -> Done.DONE);
     }
 }

@@ -13,22 +13,24 @@ import java.util.Map;
 
 /**
  * Keeps the tables of producers and idempotency keys of all a writer's shards within one budget. Nothing is forgotten early
- * for that: what would add to them is refused retryably, and a takeover waits. In sixteenths of the budget:
+ * for that: what would add to them is refused retryably, and a takeover waits. In 32nds of the budget:
  *
  * <table>
  * <caption>What stops when</caption>
- * <tr><td>producers take 13, or 7 while room is kept for another writer's shards</td><td>new producers</td></tr>
- * <tr><td>they take one more</td><td>new producers of gateways, which all stock clients share</td></tr>
- * <tr><td>all takes 15</td><td>new keys and producers. The writer is given no more shards if another has room</td></tr>
- * <tr><td>16</td><td>takeovers</td></tr>
- * <tr><td>17</td><td>a pipeline's entries, but for one at a time</td></tr>
+ * <tr><td>producers take 27, or 13 while room is kept for another writer's shards</td><td>new producers</td></tr>
+ * <tr><td>they take two more</td><td>new producers of gateways, which all stock clients share</td></tr>
+ * <tr><td>all takes 30</td><td>new keys and producers. The writer is given no more shards if another has room</td></tr>
+ * <tr><td>32</td><td>takeovers</td></tr>
+ * <tr><td>34</td><td>a pipeline's entries, but for one at a time</td></tr>
  * </table>
  */
 final class TableBudget {
-    private static final int PARTS = 16;
-    private static final int PRODUCER_PARTS = 13;
-    private static final int PRODUCER_PARTS_OF_AN_HEIR = 7;
-    private static final int FULL_PARTS = 15;
+    private static final int PARTS = 32;
+    private static final int PRODUCER_PARTS = 27;
+    private static final int PRODUCER_PARTS_OF_AN_HEIR = 13;
+    private static final int GATEWAY_PARTS = 2;
+    private static final int FULL_PARTS = 30;
+    private static final int OVERDRAWN_PARTS = 34;
 
     /** At least what a new producer or key adds while its entry is pending. */
     private static final int NEWCOMER_BYTES = 200;
@@ -66,12 +68,12 @@ final class TableBudget {
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.log();
             if (log != null) {
-                log.pack(Math.min(SLACK_BYTES, partBytes / 2 / shards.all().size()));
+                log.pack(Math.min(SLACK_BYTES, partBytes / shards.all().size()));
             }
             producerBytes += log == null ? 0 : log.producerBytes();
             usedBytes += log == null ? shard.claimedBytes : log.tableBytes();
         }
-        checkpointRoomBytes = partBytes / 4;
+        checkpointRoomBytes = partBytes / 2;
     }
 
     /** Whether a new entry may be logged. The cluster's own always may, since a deletion waits for them. */
@@ -79,10 +81,10 @@ final class TableBudget {
         boolean isKey = entry.producer().isKey();
         boolean fits;
         if (isProducerKnown) {
-            fits = entry.window() <= 1 || usedBytes < (PARTS + 1) * partBytes;
+            fits = entry.window() <= 1 || usedBytes < OVERDRAWN_PARTS * partBytes;
         } else {
             // A gateway's sequences are times.
-            long reserveBytes = entry.sequence() >= entry.producer().issuedMicros() ? partBytes : 0;
+            long reserveBytes = entry.sequence() >= entry.producer().issuedMicros() ? GATEWAY_PARTS * partBytes : 0;
             fits = !isFull() && (isKey || producerBytes < producerLimitBytes + reserveBytes);
         }
         if (!fits && entry.writesTo(index -> true)) {
