@@ -1,5 +1,6 @@
 package dev.shardlog.host;
 
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -32,18 +33,21 @@ final class HttpMemory {
         void release() {
             awaitingClients.remove(this);
             heldBytes -= bytes;
+            inPool.hold(heldBytes);
             bytes = 0;
         }
     }
 
     private final Loop loop;
     private final long limitBytes;
+    private final HeapPool.Share inPool;
     private final Set<Share> awaitingClients = new LinkedHashSet<>();
     private long heldBytes;
 
-    HttpMemory(Loop loop, long limitBytes) {
+    HttpMemory(Loop loop, HttpServer.Limits limits) {
         this.loop = loop;
-        this.limitBytes = limitBytes;
+        this.limitBytes = limits.heldBytes();
+        this.inPool = limits.pool().share(0);
     }
 
     /** Whether that many more bytes fit, after evicting overdue shares as needed. Anything fits while nothing is held. */
@@ -62,6 +66,7 @@ final class HttpMemory {
     /** Counts the bytes, whether or not they fit. */
     Share hold(long bytes) {
         heldBytes += bytes;
+        inPool.hold(heldBytes);
         return new Share(bytes);
     }
 

@@ -2,6 +2,7 @@ package dev.shardlog.host;
 
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPool;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -73,8 +74,17 @@ public final class HttpServer implements AutoCloseable {
      * @param bodyBytes the largest request body
      * @param heldBytes the most that bodies and the unsent answers to changes may hold. The unsent answers to reads may
      *     hold as much again, so that readers never keep out a writer
+     * @param pool counts what is held, so that its other users leave room for it
      */
-    public record Limits(int bodyBytes, long heldBytes) {
+    public record Limits(int bodyBytes, long heldBytes, HeapPool pool) {
+        public Limits(int bodyBytes, long heldBytes) {
+            this(bodyBytes, heldBytes, HeapPool.unlimited());
+        }
+
+        public Limits countedIn(HeapPool shared) {
+            return new Limits(bodyBytes, heldBytes, shared);
+        }
+
         /** Holds up to an eighth of the heap, and at least two of the largest bodies. */
         public static Limits forBodiesOf(int bodyBytes) {
             return new Limits(
@@ -102,8 +112,8 @@ public final class HttpServer implements AutoCloseable {
                 .setMaxInitialLineLength(LINE_BYTES)
                 .setMaxHeaderSize(HEADER_BYTES)
                 .setMaxChunkSize(CHUNK_BYTES);
-        HttpMemory requests = new HttpMemory(loop, limits.heldBytes());
-        HttpMemory reads = new HttpMemory(loop, limits.heldBytes());
+        HttpMemory requests = new HttpMemory(loop, limits);
+        HttpMemory reads = new HttpMemory(loop, limits);
         this.listener = Sockets.listen(loop, address, tls::acceptHttp, channel -> {
             RequestDecoder decoder = new RequestDecoder(decoding);
             return List.of(

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
@@ -31,7 +32,7 @@ public final class SearchClient {
             Network network,
             Metadata metadata,
             Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
-        this(loop, network, metadata, tails, SearchMemory.ofThisHeap(), "");
+        this(loop, network, metadata, tails, SearchMemory.ofThisHeap(HeapPool.unlimited()), "");
     }
 
     /**

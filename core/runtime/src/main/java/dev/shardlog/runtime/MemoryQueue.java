@@ -22,11 +22,13 @@ public final class MemoryQueue {
         private Grant(long bytes) {
             this.bytes = bytes;
             grantedBytes += bytes;
+            inPool.hold(grantedBytes);
         }
 
         /** A second call changes nothing. */
         public void release() {
             grantedBytes -= bytes;
+            inPool.hold(grantedBytes);
             bytes = 0;
             while (!waiting.isEmpty() && fits(waiting.element().bytes())) {
                 Waiter first = waiting.remove();
@@ -43,16 +45,26 @@ public final class MemoryQueue {
     /** Something that was read, and the room for it, which its user must release. */
     public record Held<T>(T value, Grant grant) {}
 
+    /** One part in this many of the limit is its floor in the pool. */
+    private static final int PART_KEPT = 12;
+
     private record Waiter(long bytes, CompletableFuture<Grant> turn) {}
 
     private final Loop loop;
     private final long limitBytes;
+    private final HeapPool.Share inPool;
     private final Queue<Waiter> waiting = new ArrayDeque<>();
     private long grantedBytes;
 
     public MemoryQueue(Loop loop, long limitBytes) {
+        this(loop, limitBytes, HeapPool.unlimited());
+    }
+
+    /** One that hands out less while a pool is short. */
+    public MemoryQueue(Loop loop, long limitBytes, HeapPool pool) {
         this.loop = loop;
         this.limitBytes = limitBytes;
+        this.inPool = pool.share(limitBytes / PART_KEPT);
     }
 
     /** Null if it would have to wait. Asking for nothing, or for less, never does. */
@@ -102,6 +114,6 @@ public final class MemoryQueue {
     }
 
     private boolean fits(long bytes) {
-        return grantedBytes == 0 || grantedBytes + bytes <= limitBytes;
+        return grantedBytes == 0 || (grantedBytes + bytes <= limitBytes && inPool.hasRoomFor(bytes));
     }
 }

@@ -51,6 +51,7 @@ import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Offload;
@@ -90,7 +91,8 @@ public final class Gateway implements HttpServer.Handler {
             MetadataClient metadata,
             Function<String, Backend> backends,
             String node,
-            String token) {
+            String token,
+            HeapPool heap) {
         ClusterCalls cluster = new NetworkCalls(loop, network, metadata, backends);
         return new Gateway(
                 loop,
@@ -98,7 +100,7 @@ public final class Gateway implements HttpServer.Handler {
                 token,
                 metadata,
                 cluster,
-                new SearchClient(loop, network, metadata, cluster::tails, SearchMemory.ofThisHeap(), node));
+                new SearchClient(loop, network, metadata, cluster::tails, SearchMemory.ofThisHeap(heap), node));
     }
 
     Gateway(Loop loop, String node, String token, Metadata metadata, ClusterCalls cluster, SearchClient search) {

@@ -56,6 +56,8 @@ final class Applier {
             long[] searchable,
             long pendingBytes,
             long unfrozenBytes,
+            long changedBytes,
+            long changedRowBytes,
             boolean full,
             boolean installing,
             boolean installed) {}
@@ -196,6 +198,8 @@ final class Applier {
                 store.searchable(),
                 store.pendingBytes(),
                 store.unfrozenBytes(),
+                store.changedBytes(),
+                store.changedRowBytes(),
                 store.isFull(),
                 left > 0,
                 left < before);

@@ -118,6 +118,12 @@ final class Feeds {
         return works;
     }
 
+    long bytesInHand() {
+        return feeds.stream()
+                .mapToLong(feed -> feed.slice == null ? 0 : feed.slice.bytes())
+                .sum();
+    }
+
     /** Replaces the slices that are used up or unreadable. */
     void advance(List<Applier.Work> works, Applier.Progress progress) {
         for (Applier.Work work : works) {

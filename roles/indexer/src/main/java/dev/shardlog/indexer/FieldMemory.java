@@ -29,6 +29,14 @@ final class FieldMemory {
         return mergeBytes / BYTES_WHILE_WRITTEN;
     }
 
+    static long bytesWhileWritten(long fields) {
+        return fields * BYTES_WHILE_WRITTEN;
+    }
+
+    long bytesInSegments() {
+        return fieldsInSegments() * BYTES_IN_SEGMENT;
+    }
+
     /** Each segment's are counted apart. */
     long fieldsInSegments() {
         return shares.stream()

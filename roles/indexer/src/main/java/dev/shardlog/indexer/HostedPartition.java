@@ -191,9 +191,9 @@ final class HostedPartition {
         if (diskTrouble != null) {
             problems.add("cannot store partition " + partition.id() + ": " + diskTrouble);
         }
-        if (replica != null && replica.lacksMemory()) {
-            problems.add("partition " + partition.id()
-                    + " waits for memory: the indexes have too many fields for this heap");
+        String lack = replica == null ? "" : replica.lackOfMemory();
+        if (!lack.isEmpty()) {
+            problems.add("partition " + partition.id() + " waits for memory: " + lack);
         }
         if (replica != null
                 && partition.replicas().size() > 1

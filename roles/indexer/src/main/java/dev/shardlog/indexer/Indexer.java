@@ -16,6 +16,7 @@ import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
@@ -68,6 +69,8 @@ public final class Indexer {
             IndexFolders folders,
             IndexerTuning tuning,
             Logger rejected) {
+        FieldMemory fields = new FieldMemory(tuning.fieldBytes());
+        RecentSources sources = new RecentSources(loop, tuning.bufferBytes());
         this.around = new IndexerContext(
                 presence.name(),
                 loop,
@@ -75,9 +78,10 @@ public final class Indexer {
                 log,
                 bucket,
                 folders,
-                new PageCache(tuning.pageBytes()),
-                new FieldMemory(tuning.fieldBytes()),
-                new RecentSources(loop, tuning.bufferBytes()),
+                new PageCache(0),
+                new IndexerMemory(loop, tuning, fields, sources),
+                fields,
+                sources,
                 tuning,
                 new Mappings(),
                 new SegmentExchange(loop, network, metadata, presence.name(), tuning.pieceBytes(), rejected),
@@ -90,8 +94,12 @@ public final class Indexer {
         this.searches = new Searches(
                 around,
                 new SearchWorkers(loop, tuning.searchLanes(), () -> behind),
-                new SearchMemory(tuning.searchBytes()),
-                tuning.cacheBytes() - tuning.pageBytes());
+                new SearchMemory(tuning.searchBytes(), around.memory().pool()));
+        around.memory().lendTo(bytes -> {
+            // Searches read most things only once from the files.
+            around.pages().resize(bytes / 4);
+            searches.resizeCache(bytes - bytes / 4);
+        });
         network.serve(
                 IndexerMessages.GetDocument.class,
                 get -> hosted.ofShard(get.shard()).replica().get(get));
@@ -123,6 +131,11 @@ public final class Indexer {
         new RetiredSnapshots(around).start();
     }
 
+    /** For the rest of its process to share. Any thread may call. */
+    public HeapPool heap() {
+        return around.memory().pool();
+    }
+
     /** Until then it is not ready, and leaves searches to other replicas if they can take them. */
     public Indexer holdBackUntil(CompletableFuture<Done> warmedUp) {
         warm = false;
@@ -136,6 +149,7 @@ public final class Indexer {
             return;
         }
         around.exchange().setWarm(warm);
+        around.memory().balance();
         List<HostedPartition> holdings = hosted.tick(state);
         List<HostedPartition> asked = holdings.stream().filter(hosted::isAsked).toList();
         behind = asked.stream().anyMatch(HostedPartition::isBehind);

@@ -26,6 +26,7 @@ record IndexerContext(
         Bucket bucket,
         IndexFolders folders,
         PageCache pages,
+        IndexerMemory memory,
         FieldMemory fields,
         RecentSources sources,
         IndexerTuning tuning,

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 
 /**
- * An indexer's sizes and periods.
+ * An indexer's sizes and periods. Each budget is the most that one use may take, and all share the {@link IndexerMemory}.
  *
  * @param refreshPeriod the least time between a partition's refreshes, unless a search is waiting for one
  * @param bufferBytes the budget for each of: pages not yet applied, pending documents, and those being indexed
@@ -14,6 +14,7 @@ import java.util.Map;
  * @param searchBytes the budget for all the searches that are queued or running
  * @param fieldBytes the {@link FieldMemory}. It is the most that the heap could bear, and ordinary indexes use little of it
  * @param changedBytes the budget for the rows of documents that have changed since they were indexed
+ * @param poolBytes the budget for all these together, and for the requests of the gateway beside it
  */
 public record IndexerTuning(
         Duration refreshPeriod,
@@ -23,17 +24,22 @@ public record IndexerTuning(
         int packBytes,
         long searchBytes,
         long fieldBytes,
-        long changedBytes) {
+        long changedBytes,
+        long poolBytes) {
     private static final long USUAL_WRITE_BYTES = 1024;
 
     /** For an indexer that holds little. */
     public IndexerTuning(Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchLanes, int packBytes) {
-        this(refreshPeriod, bufferBytes, cacheBytes, searchLanes, packBytes, 256 << 20, 1 << 30, 4 * bufferBytes);
-    }
-
-    /** The pages' part of the cache. Searches read most things only once from the files. */
-    long pageBytes() {
-        return cacheBytes / 4;
+        this(
+                refreshPeriod,
+                bufferBytes,
+                cacheBytes,
+                searchLanes,
+                packBytes,
+                256 << 20,
+                1 << 30,
+                4 * bufferBytes,
+                Long.MAX_VALUE);
     }
 
     /** The budget for changed rows, of a partition that has so much of {@link #bufferBytes}. */
@@ -56,7 +62,8 @@ public record IndexerTuning(
                 8 << 20,
                 SearchMemory.shareOf(heapBytes),
                 heapBytes * 7 / 10,
-                heapBytes / 3);
+                heapBytes / 3,
+                heapBytes / 4 * 3);
     }
 
     /** Whether replaying from some positions to these tails takes longer than copying what the writes have changed. */

@@ -113,6 +113,11 @@ final class RecentOutcomes {
         IntStream.range(0, slots).forEach(slot -> bySlot.add(new TreeMap<>()));
     }
 
+    /** Without the sources. */
+    long bytes() {
+        return bytes;
+    }
+
     /** Makes room first, so that the newest runs are there for whoever waits for them. */
     void add(List<Run> runs) {
         while (!oldestFirst.isEmpty() && (bytes > maxBytes || loop.hasElapsed(oldestFirst.getFirst().sinceNs, KEPT))) {

@@ -20,6 +20,10 @@ final class RecentSources {
         this.maxBytes = maxBytes;
     }
 
+    long bytes() {
+        return bytes;
+    }
+
     void makeRoom() {
         while (!oldestFirst.isEmpty()
                 && (bytes > maxBytes || loop.hasElapsed(oldestFirst.getFirst().sinceNs(), RecentOutcomes.KEPT))) {

@@ -53,6 +53,7 @@ final class Replica implements LocalCopy {
     private final Lanes lanes;
     private final IndexStore store;
     private final FileGuard guard;
+    private final IndexerMemory.Part memory;
     private final SegmentJobs jobs;
     private final Applier applier;
     private final Ending ending;
@@ -74,6 +75,9 @@ final class Replica implements LocalCopy {
     private boolean applying;
     private boolean extendingMapping;
     private boolean full;
+
+    /** Whether the last round found no room in the pool, where others may make some. */
+    private boolean shortOfHeap;
 
     /** Whether the store has work for a round that has no writes. The first finds out. */
     private boolean installing = true;
@@ -106,12 +110,13 @@ final class Replica implements LocalCopy {
         this.lag = new Lag(loop, around.log(), partition.shards());
         this.rejections = new RejectionReader(around, partition, this, applier);
         this.applySoon = new Trigger(loop, Duration.ZERO, this::apply);
-        this.jobs = new SegmentJobs(around, this, applier, lanes.jobs(), bufferBytes);
+        this.memory = around.memory().partOf(store, bufferBytes);
+        this.jobs = new SegmentJobs(around, this, applier, lanes.jobs(), memory, bufferBytes);
         this.feeds = new Feeds(
                 loop,
                 new UnbrokenLog(loop, around.log(), around.metadata(), partition.shards(), applied),
                 partition.shards(),
-                bufferBytes,
+                bufferBytes / 2,
                 applySoon::request,
                 gone -> end(gone.getMessage(), true));
         this.indexing = new Indexing(around.exchange(), this, around.tuning().refreshPeriod());
@@ -125,6 +130,9 @@ final class Replica implements LocalCopy {
         lag.update(searchable);
         waiters.check(closed);
         jobs.planMerges();
+        if (shortOfHeap) {
+            applySoon.request();
+        }
         if (!closed && store.hasUnusedFiles()) {
             loop.detach(run(lanes.index(), done(store::deleteUnusedFiles)));
         }
@@ -134,7 +142,9 @@ final class Replica implements LocalCopy {
         if (closed || applying) {
             return;
         }
-        List<Applier.Work> works = full ? List.of() : feeds.work(applied, isFull() ? duties.reach() : null);
+        shortOfHeap = memory.isFull();
+        List<Applier.Work> works =
+                full || shortOfHeap ? List.of() : feeds.work(applied, isFull() ? duties.reach() : null);
         if (works.isEmpty() && !installing) {
             return;
         }
@@ -142,7 +152,7 @@ final class Replica implements LocalCopy {
         applying = true;
         ClusterState state = around.metadata().state();
         boolean proposes = !extendingMapping;
-        long mostPending = isFull() ? Long.MAX_VALUE : mostPendingBytes();
+        long mostPending = Math.min(isFull() ? Long.MAX_VALUE : mostPendingBytes(), memory.mostPendingBytes());
         step(lanes.apply(), () -> applier.limitPending(mostPending).apply(state, works, proposes), progress -> {
             applying = false;
             boolean moved = !Arrays.equals(applied, progress.positions());
@@ -154,6 +164,7 @@ final class Replica implements LocalCopy {
             installing |= standing.installing();
             noteFailures(progress);
             outcomes.add(progress.outcomes());
+            memory.update(standing, feeds.bytesInHand() + outcomes.bytes());
             feeds.advance(works, progress);
             waiters.check(false);
             if (standing.installed()) {
@@ -224,7 +235,7 @@ final class Replica implements LocalCopy {
 
     @Override
     public boolean isFull() {
-        return full || pendingBytes >= mostPendingBytes();
+        return full || shortOfHeap || pendingBytes >= mostPendingBytes();
     }
 
     private long mostPendingBytes() {
@@ -256,8 +267,12 @@ final class Replica implements LocalCopy {
         return applied;
     }
 
-    boolean lacksMemory() {
-        return jobs.lacksMemory();
+    /** What fills the memory that it has long waited for; empty if it has not. */
+    String lackOfMemory() {
+        if (jobs.lacksMemory()) {
+            return "the indexes have too many fields for this heap";
+        }
+        return memory.hasWaitedLong() ? "other partitions and requests fill the heap" : "";
     }
 
     CompletableFuture<IndexerMessages.Found> get(IndexerMessages.GetDocument get) {
@@ -408,6 +423,7 @@ final class Replica implements LocalCopy {
         closed = true;
         indexing.close();
         jobs.close();
+        memory.close();
         feeds.close();
         waiters.check(true);
         return lanes.apply()

@@ -39,12 +39,17 @@ final class Searches {
     private final Finder finder;
     private final SearchMemory memory;
 
-    Searches(IndexerContext around, SearchWorkers lanes, SearchMemory memory, long cacheBytes) {
+    Searches(IndexerContext around, SearchWorkers lanes, SearchMemory memory) {
         this.around = around;
         this.memory = memory;
         this.lanes = lanes;
-        this.finder = new Finder(
-                new SegmentWorkers(lanes::offer, Math.max(1, lanes.count() - 1), DOCUMENTS_PER_THREAD), cacheBytes);
+        this.finder =
+                new Finder(new SegmentWorkers(lanes::offer, Math.max(1, lanes.count() - 1), DOCUMENTS_PER_THREAD), 0);
+    }
+
+    /** Any thread may call. */
+    void resizeCache(long bytes) {
+        finder.resize(bytes);
     }
 
     /** @param replicas gives them once they can answer */

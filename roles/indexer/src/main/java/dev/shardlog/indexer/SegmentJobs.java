@@ -59,6 +59,7 @@ final class SegmentJobs {
     private final Lanes lanes;
     private final Deque<Worker> idleMergeLanes;
     private final FieldMemory.Share fields;
+    private final IndexerMemory.Part memory;
     private final Trigger refreshSoon;
     private final long bufferBytes;
     private long unfrozenBytes;
@@ -73,7 +74,13 @@ final class SegmentJobs {
     private boolean planning;
     private boolean closed;
 
-    SegmentJobs(IndexerContext around, Replica replica, Applier applier, Lanes lanes, long bufferBytes) {
+    SegmentJobs(
+            IndexerContext around,
+            Replica replica,
+            Applier applier,
+            Lanes lanes,
+            IndexerMemory.Part memory,
+            long bufferBytes) {
         this.around = around;
         this.replica = replica;
         this.store = replica.store();
@@ -81,6 +88,7 @@ final class SegmentJobs {
         this.lanes = lanes;
         this.idleMergeLanes = new ArrayDeque<>(lanes.merge());
         this.fields = around.fields().shareOf(store);
+        this.memory = memory;
         this.bufferBytes = bufferBytes;
         this.refreshSoon = new Trigger(around.loop(), around.tuning().refreshPeriod(), () -> {
             due = true;
@@ -114,7 +122,7 @@ final class SegmentJobs {
                 || !(inverts || (tidies && due))
                 || refreshing
                 || unfrozenBytes == 0
-                || !(due || awaited || unfrozenBytes >= bufferBytes / 2)) {
+                || !(due || awaited || unfrozenBytes >= Math.min(bufferBytes, memory.mostPendingBytes()) / 2)) {
             return;
         }
         refreshing = true;
@@ -165,11 +173,16 @@ final class SegmentJobs {
             around.loop().schedule(ROOM_RETRY, () -> start(refresh));
             return;
         }
+        memory.awaitTurn(refresh.jobs(), () -> build(refresh));
+    }
+
+    private void build(Refresh refresh) {
         building = refresh.jobs().size();
         for (int i = 0; i < refresh.jobs().size(); i++) {
             run(refresh.jobs().get(i), lanes.refresh().get(i), true, () -> {
                 if (--building == 0) {
                     fields.release();
+                    memory.endBatch();
                     endRefresh();
                 }
             });
@@ -195,11 +208,11 @@ final class SegmentJobs {
             planning = false;
             for (Due next : jobs) {
                 Worker lane = idleMergeLanes.pop();
-                run(
-                        next.job(),
-                        next.job().fields() > WIDE_FIELDS ? around.wideMerges() : lane,
-                        next.inverts(),
-                        () -> idleMergeLanes.push(lane));
+                Runnable uncount = memory.during(next.job());
+                run(next.job(), next.job().fields() > WIDE_FIELDS ? around.wideMerges() : lane, next.inverts(), () -> {
+                    uncount.run();
+                    idleMergeLanes.push(lane);
+                });
             }
         });
     }

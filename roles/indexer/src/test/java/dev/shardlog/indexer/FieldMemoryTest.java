@@ -79,20 +79,6 @@ class FieldMemoryTest {
     }
 
     @Test
-    @KnownBug(id = "crash-4", failsWith = "the budgets together")
-    void anIndexersBudgetsAddUpToLessThanItsHeap() {
-        long heap = 1L << 30;
-        IndexerTuning tuning = IndexerTuning.forMachine(heap, heap * 2 / 3, 4);
-        assertThat(3 * tuning.bufferBytes()
-                        + tuning.cacheBytes()
-                        + tuning.searchBytes()
-                        + tuning.fieldBytes()
-                        + tuning.changedBytes())
-                .as("the budgets together")
-                .isLessThan(heap);
-    }
-
-    @Test
     void aFollowerTakesNoMoreFieldsThanItsOwnHeapHolds() {
         Rig rig = new Rig(1, 1, 2);
         rig.tuning = tuning(1 << 30);
@@ -153,7 +139,8 @@ class FieldMemoryTest {
     }
 
     private static IndexerTuning tuning(long fieldBytes) {
-        return new IndexerTuning(Duration.ofMillis(1500), 4 << 20, 1 << 20, 2, 1 << 20, 256 << 20, fieldBytes, 1 << 30);
+        return new IndexerTuning(
+                Duration.ofMillis(1500), 4 << 20, 1 << 20, 2, 1 << 20, 256 << 20, fieldBytes, 1 << 30, Long.MAX_VALUE);
     }
 
     /** Each string is two Lucene fields. */

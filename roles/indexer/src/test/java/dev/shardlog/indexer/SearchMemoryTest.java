@@ -44,7 +44,7 @@ class SearchMemoryTest {
 
     private void start(long gatewayBytes, long indexerBytes, Network network) {
         rig.tuning = new IndexerTuning(
-                Duration.ofMillis(500), 64 << 20, 1 << 20, 2, 8 << 20, indexerBytes, 1 << 30, 1 << 30);
+                Duration.ofMillis(500), 64 << 20, 1 << 20, 2, 8 << 20, indexerBytes, 1 << 30, 1 << 30, Long.MAX_VALUE);
         client = new SearchClient(
                 gateway,
                 network,

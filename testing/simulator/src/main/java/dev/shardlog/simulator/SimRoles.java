@@ -26,6 +26,7 @@ import dev.shardlog.objectlog.ObjectLog;
 import dev.shardlog.objectlog.ObjectTuning;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.testkit.SimBucket;
@@ -148,7 +149,13 @@ final class SimRoles {
 
     Gateway startGateway() {
         return Gateway.connect(
-                node, network, new MetadataClient(node, network, metadata), backends, node.name(), TOKEN);
+                node,
+                network,
+                new MetadataClient(node, network, metadata),
+                backends,
+                node.name(),
+                TOKEN,
+                HeapPool.unlimited());
     }
 
     private LogReader reader(Duration pace) {

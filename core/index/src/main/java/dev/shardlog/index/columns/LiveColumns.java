@@ -40,7 +40,7 @@ public final class LiveColumns implements AutoCloseable {
 
     private volatile @Nullable View newest = new View(List.of(), chain.getLast());
 
-    private final long mostBytes;
+    private volatile long mostBytes;
     private long chainBytes = chain.getLast().bytes;
 
     /** {@link #bytes} as of the last view, for other threads. */
@@ -49,6 +49,11 @@ public final class LiveColumns implements AutoCloseable {
     /** @param mostBytes the budget for {@link #bytes}, to which the caller keeps. Columns are loaded ahead only within half of it */
     public LiveColumns(long mostBytes) {
         this.mostBytes = mostBytes;
+    }
+
+    /** Changes the budget. Any thread may call. */
+    public void limit(long bytes) {
+        mostBytes = bytes;
     }
 
     /** The heap that the columns take which can change, with the old values that held views need. */
@@ -111,17 +116,38 @@ public final class LiveColumns implements AutoCloseable {
 
     /** Replaces a document's values of a field, which may be new to the segment. They may be none, and in any order. */
     public void setNumbers(SegmentColumns segment, int doc, String field, long[] values) throws IOException {
+        if (loadForNumbers(segment, doc, field, values)) {
+            set(writerOf(segment, field, false), doc, sorted(values));
+        }
+    }
+
+    /** Loads the column if {@link #setNumbers} would, and changes no value. Returns false if that would have nothing to do. */
+    public boolean loadForNumbers(SegmentColumns segment, int doc, String field, long[] values) throws IOException {
+        if (!segment.isLoaded(field) && !wasBuiltWith(segment.reader(), doc, field, sorted(values))) {
+            writerOf(segment, field, false);
+        }
+        return segment.isLoaded(field);
+    }
+
+    /** Like {@link #loadForNumbers}. */
+    public boolean loadForKeywords(SegmentColumns segment, int doc, String field, List<String> terms)
+            throws IOException {
+        if (!segment.isLoaded(field) && !wasBuiltWith(segment.reader(), doc, field, terms)) {
+            writerOf(segment, field, true);
+        }
+        return segment.isLoaded(field);
+    }
+
+    private static long[] sorted(long[] values) {
         long[] sorted = values.clone();
         Arrays.sort(sorted);
-        if (segment.writers.containsKey(field) || !wasBuiltWith(segment.reader(), doc, field, sorted)) {
-            set(writerOf(segment, field, false), doc, sorted);
-        }
+        return sorted;
     }
 
     /** Like {@link #setNumbers}. */
     public void setKeywords(SegmentColumns segment, int doc, String field, boolean indexed, List<String> terms)
             throws IOException {
-        if (segment.writers.containsKey(field) || !wasBuiltWith(segment.reader(), doc, field, terms)) {
+        if (loadForKeywords(segment, doc, field, terms)) {
             ColumnWriter writer = writerOf(segment, field, true);
             set(writer, doc, writer.numbersOf(terms, indexed));
         }

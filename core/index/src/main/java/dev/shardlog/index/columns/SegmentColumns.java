@@ -32,6 +32,16 @@ public final class SegmentColumns {
         return reader;
     }
 
+    /** Whether the field's column is on the heap, so that it can change. */
+    public boolean isLoaded(String field) {
+        return writers.containsKey(field);
+    }
+
+    /** The heap that such columns take. */
+    public long loadedBytes() {
+        return bytes;
+    }
+
     Documents showDocuments() {
         return documents.get();
     }

@@ -20,7 +20,7 @@ public final class PageCache {
 
     private static final ScopedValue<Boolean> PASSING = ScopedValue.newInstance();
 
-    private final long maxBytes;
+    private long maxBytes;
 
     /** The open files. Eviction has reached page {@code hand} of the first. */
     private final SequencedSet<Pages> turns = new LinkedHashSet<>();
@@ -30,6 +30,11 @@ public final class PageCache {
 
     public PageCache(long maxBytes) {
         this.maxBytes = maxBytes;
+    }
+
+    public synchronized void resize(long bytes) {
+        maxBytes = bytes;
+        evict();
     }
 
     /** Runs a merge, whose scans should not fill the cache with files that are about to be deleted. */

@@ -27,7 +27,7 @@ public final class SegmentCache {
     /** It may be over its bound by one part in this many, while a thread is evicting. */
     private static final int SLACK = 16;
 
-    private final long mostBytes;
+    private volatile long mostBytes;
     private final Map<IndexReader.CacheKey, Map<Object, Entry>> bySegment = new ConcurrentHashMap<>();
     private final AtomicLong bytes = new AtomicLong();
 
@@ -53,6 +53,11 @@ public final class SegmentCache {
 
     public SegmentCache(long mostBytes) {
         this.mostBytes = mostBytes;
+    }
+
+    public void resize(long bytes) {
+        mostBytes = bytes;
+        makeRoom();
     }
 
     long bytes() {

@@ -21,8 +21,14 @@ public final class Finder {
     /** @param cacheBytes for all that it remembers */
     public Finder(SegmentWorkers workers, long cacheBytes) {
         this.workers = workers;
-        this.cache = new SegmentCache(cacheBytes - cacheBytes / 4);
-        this.dictionaries = new TermDictionaries(cacheBytes / 4);
+        this.cache = new SegmentCache(0);
+        this.dictionaries = new TermDictionaries(0);
+        resize(cacheBytes);
+    }
+
+    public void resize(long cacheBytes) {
+        cache.resize(cacheBytes - cacheBytes / 4);
+        dictionaries.resize(cacheBytes / 4);
     }
 
     public Statistics survey(List<View> partitions, Search search, Budget budget) throws IOException {

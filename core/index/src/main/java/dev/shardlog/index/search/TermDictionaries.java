@@ -17,13 +17,25 @@ import org.apache.lucene.util.ArrayUtil;
 final class TermDictionaries {
     static final int TERM_BYTES = 160;
 
-    private final long mostBytes;
+    private volatile long mostBytes;
     private final Map<String, TermDictionary> byField = new ConcurrentHashMap<>();
     private final AtomicLong bytes = new AtomicLong();
     private final AtomicLong serials = new AtomicLong();
 
     TermDictionaries(long mostBytes) {
         this.mostBytes = mostBytes;
+    }
+
+    void resize(long most) {
+        mostBytes = most;
+        count(0);
+    }
+
+    private void count(long more) {
+        if (bytes.addAndGet(more) > mostBytes) {
+            bytes.set(0);
+            byField.clear();
+        }
     }
 
     TermDictionary of(String field) {
@@ -58,10 +70,7 @@ final class TermDictionaries {
                 return known;
             }
             budget.hold(TERM_BYTES + key.termBytes());
-            if (bytes.addAndGet(TERM_BYTES + key.termBytes()) > mostBytes) {
-                bytes.set(0);
-                byField.clear();
-            }
+            count(TERM_BYTES + key.termBytes());
             return add(key);
         }
 

@@ -11,7 +11,6 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.FixedBitSet;
-import org.apache.lucene.util.IORunnable;
 
 /**
  * Writes a partition's checkpoints, one at a time, and reads them back into its table. For each segment, a checkpoint adds a
@@ -119,17 +118,8 @@ final class Checkpoints {
         return new Chain(names, whole ? rows.count() : chain.rows() + added);
     }
 
-    /**
-     * What {@link #restore} fills.
-     *
-     * @param makeRoom called after each changed row
-     */
-    record Target(
-            SegmentBuilder builder,
-            DocumentTable table,
-            ShownDocuments shown,
-            PendingDocuments pending,
-            IORunnable makeRoom) {}
+    /** What {@link #restore} fills. */
+    record Target(SegmentBuilder builder, ShownDocuments shown, PendingDocuments pending, RestoredRows rows) {}
 
     /**
      * Adds some of a checkpoint's shards to a table that lacks them.
@@ -189,8 +179,7 @@ final class Checkpoints {
                     Row row = Row.readFrom(in);
                     if (wanted.getAndClear(doc)) {
                         TableSegment.Place built = new TableSegment.Place(segment, doc, segment.reader.row(doc));
-                        target.shown().change(built, row, target.table().mappingOf(row.scope()));
-                        target.makeRoom().run();
+                        target.rows().add(built, row);
                     }
                 }
                 return count;

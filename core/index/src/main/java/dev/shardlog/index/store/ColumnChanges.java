@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a document's columns from the values of one row to those of another. */
@@ -20,22 +21,57 @@ final class ColumnChanges implements LiveValues.Sink {
     /** A number or a term of the field that is being changed, or of one of its multi-fields. */
     private record Value(String path, long number, @Nullable String term) {}
 
-    private final LiveColumns columns;
-    private final FieldNames names = new FieldNames();
-    private final List<Value> values = new ArrayList<>();
-    private @Nullable SegmentColumns segment;
-    private int doc;
-
-    ColumnChanges(LiveColumns columns) {
-        this.columns = columns;
+    /** A document's new values in one column. */
+    sealed interface Edit {
+        String field();
     }
 
-    void change(SegmentColumns of, int document, Mapping mapping, Row before, Row after) throws IOException {
-        segment = of;
-        doc = document;
+    private record Numbers(String field, long[] values) implements Edit {}
+
+    private record Keywords(String field, boolean indexed, List<String> terms) implements Edit {}
+
+    private final LiveColumns columns;
+    private final BooleanSupplier hasRoom;
+    private final FieldNames names = new FieldNames();
+    private final List<Value> values = new ArrayList<>();
+    private final List<Edit> found = new ArrayList<>();
+
+    /** @param hasRoom whether another column may be loaded */
+    ColumnChanges(LiveColumns columns, BooleanSupplier hasRoom) {
+        this.columns = columns;
+        this.hasRoom = hasRoom;
+    }
+
+    /** What {@link #make} has to do, with the columns for it loaded. Null if they do not all fit. No value changes yet. */
+    @Nullable
+    List<Edit> prepare(SegmentColumns segment, int doc, Mapping mapping, Row before, Row after) throws IOException {
+        found.clear();
         names.enter(mapping.index());
         LiveValues.compare(mapping, before.skeleton(), after.skeleton(), this);
-        segment = null;
+        List<Edit> edits = new ArrayList<>(found.size());
+        for (Edit edit : found) {
+            if (!segment.isLoaded(edit.field()) && !hasRoom.getAsBoolean()) {
+                return null;
+            }
+            boolean differs = switch (edit) {
+                case Numbers numbers -> columns.loadForNumbers(segment, doc, edit.field(), numbers.values());
+                case Keywords keywords -> columns.loadForKeywords(segment, doc, edit.field(), keywords.terms());
+            };
+            if (differs) {
+                edits.add(edit);
+            }
+        }
+        return edits;
+    }
+
+    void make(SegmentColumns segment, int doc, List<Edit> edits) throws IOException {
+        for (Edit edit : edits) {
+            switch (edit) {
+                case Numbers numbers -> columns.setNumbers(segment, doc, edit.field(), numbers.values());
+                case Keywords keywords ->
+                    columns.setKeywords(segment, doc, edit.field(), keywords.indexed(), keywords.terms());
+            }
+        }
     }
 
     @Override
@@ -49,12 +85,12 @@ final class ColumnChanges implements LiveValues.Sink {
     }
 
     @Override
-    public void changed(String path, Field field) throws IOException {
+    public void changed(String path, Field field) {
         write(path, field);
         values.clear();
     }
 
-    private void write(String path, Field field) throws IOException {
+    private void write(String path, Field field) {
         if (field.docValues() && field.type().isNumeric()) {
             writeNumbers(path);
             if (field.dynamicNumber()) {
@@ -67,14 +103,14 @@ final class ColumnChanges implements LiveValues.Sink {
                     terms.add(requireNonNull(value.term));
                 }
             }
-            columns.setKeywords(requireNonNull(segment), doc, names.of(path), field.indexed(), terms);
+            found.add(new Keywords(names.of(path), field.indexed(), terms));
         }
         for (Map.Entry<String, Field> other : field.fields().entrySet()) {
             write(path + "." + other.getKey(), other.getValue());
         }
     }
 
-    private void writeNumbers(String path) throws IOException {
+    private void writeNumbers(String path) {
         long[] numbers = new long[values.size()];
         int count = 0;
         for (Value value : values) {
@@ -82,10 +118,6 @@ final class ColumnChanges implements LiveValues.Sink {
                 numbers[count++] = value.number;
             }
         }
-        columns.setNumbers(
-                requireNonNull(segment),
-                doc,
-                names.of(path),
-                count == numbers.length ? numbers : Arrays.copyOf(numbers, count));
+        found.add(new Numbers(names.of(path), count == numbers.length ? numbers : Arrays.copyOf(numbers, count)));
     }
 }

@@ -10,6 +10,7 @@ import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.StoredDocument;
 import dev.shardlog.index.sources.Key;
 import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.store.ColumnChanges.Edit;
 import dev.shardlog.index.store.PendingDocuments.Pending;
 import dev.shardlog.index.store.TableSegment.Place;
 import java.io.IOException;
@@ -162,17 +163,20 @@ final class DocumentTable implements Documents {
         Place place = old.place;
         if (place == null) {
             pending.change(requireNonNull(old.pending), row, null);
-        } else if (mayChangeInPlace(row)) {
-            shown.change(place, row, mapping);
+            return;
+        }
+        List<Edit> edits = editsInPlace(place, row, mapping);
+        if (edits != null) {
+            shown.change(place, row, edits);
         } else {
             pending.add(
                     row.key(), row, place.segment().reader.entry(place.doc()).text(old.row), row.seqNo());
         }
     }
 
-    /** If not, the document is indexed again, which needs no column. So no write has to wait for a merge to free some. */
-    private boolean mayChangeInPlace(Row row) {
-        return shown.hasRoomInColumns() || row.scope().equals(Notes.INDEX);
+    /** Null if the document has to be indexed again, which needs no column. So no write has to wait for a merge to free some. */
+    private @Nullable List<Edit> editsInPlace(Place place, Row row, @Nullable Mapping mapping) throws IOException {
+        return row.scope().equals(Notes.INDEX) ? List.of() : shown.prepare(place, row, mapping);
     }
 
     private void delete(Found old) throws IOException {
@@ -232,13 +236,16 @@ final class DocumentTable implements Documents {
         Key key = offered.key();
         Pending waiting = pending.get(key);
         Place old = waiting != null && waiting.unseen ? null : shown.find(key);
+        Place here = new Place(segment, doc, offered);
+        List<Edit> edits = waiting == null ? null : editsToShow(here, waiting.row);
         Row row;
-        if (waiting != null && canShow(offered, waiting.row)) {
+        if (waiting != null && edits != null) {
             row = waiting.row;
             pending.remove(waiting);
         } else if (waiting != null && waiting.since <= offered.seqNo() && offered.seqNo() < waiting.row.seqNo()) {
             // It has changed again. Without this, a document that changes all the time would never be shown.
             row = offered;
+            edits = List.of();
             // The job that had it may be this segment's.
             if (offered.hasTextOf(waiting.row)) {
                 pending.change(waiting, waiting.row, waiting.text);
@@ -246,9 +253,13 @@ final class DocumentTable implements Documents {
             waiting.unseen = false;
             long builtAt = segment.stored.positions().getOrDefault(waiting.shard, 0L);
             pending.showUpTo(waiting, Math.clamp(builtAt, offered.seqNo() + 1, waiting.row.seqNo()));
-        } else if (old != null && canShow(offered, old.row())) {
+        } else if (old != null) {
             row = old.row();
+            edits = editsToShow(here, row);
         } else {
+            return;
+        }
+        if (edits == null) {
             return;
         }
         if (old != null) {
@@ -257,15 +268,16 @@ final class DocumentTable implements Documents {
         shown.revive(segment, doc);
         shown.noteKey(key, segment, doc);
         if (!row.isSameAs(offered)) {
-            shown.change(new Place(segment, doc, offered), row, mappingOf(row.scope()));
+            shown.change(here, row, edits);
         }
     }
 
-    /** A later row may have fields that are not known here yet, whose columns could not be put right. */
-    private boolean canShow(Row offered, Row wanted) {
-        return offered.hasTextOf(wanted)
-                && offered.seqNo() <= wanted.seqNo()
-                && (offered.isSameAs(wanted) || mayChangeInPlace(wanted));
+    /** Null if it cannot be shown there. A later row may have fields that are not known here yet, whose columns could not be put right. */
+    private @Nullable List<Edit> editsToShow(Place offered, Row wanted) throws IOException {
+        if (!offered.row().hasTextOf(wanted) || offered.row().seqNo() > wanted.seqNo()) {
+            return null;
+        }
+        return offered.row().isSameAs(wanted) ? List.of() : editsInPlace(offered, wanted, mappingOf(wanted.scope()));
     }
 
     private void learn(Mapping mapping, int shard) {

@@ -72,6 +72,7 @@ public final class IndexStore {
     private volatile Tally tally;
     private volatile long[] searchable;
     private volatile List<StoredSegment> segments = List.of();
+    private volatile long batchBytes;
     private volatile boolean compact;
     private volatile boolean droppedSinceCheckpoint;
     private final AtomicLong savedAndDroppedBytes = new AtomicLong();
@@ -80,6 +81,7 @@ public final class IndexStore {
         this.options = options;
         this.columns = new LiveColumns(options.changedBytes());
         this.shown = new ShownDocuments(columns, options.changedBytes());
+        this.batchBytes = options.batchBytes();
         this.lineage = lineage;
         this.files = new SharedFiles(folder, options.seed());
         this.table = new DocumentTable(
@@ -182,12 +184,12 @@ public final class IndexStore {
     }
 
     private void restore(Checkpoint checkpoint, String name, List<Integer> shards, boolean whole) throws IOException {
-        checkpoints.restore(
-                checkpoint,
-                name,
-                shards,
-                new Checkpoints.Target(builder, table, shown, pending, whole ? () -> {} : this::relieveWhileRegrouping),
-                whole);
+        // A partition's parents are still open on this node. Its own checkpoint may be a little over the budget.
+        shown.limitChanges(whole ? options.changedBytes() + options.changedBytes() / 4 : options.changedBytes() / 4);
+        RestoredRows rows = new RestoredRows(table, shown, this::relieveAtOnce);
+        checkpoints.restore(checkpoint, name, shards, new Checkpoints.Target(builder, shown, pending, rows), whole);
+        rows.finish();
+        shown.limitChanges(options.changedBytes());
         checkpoint.shards().forEach((shard, saved) -> {
             if (shards.contains(shard)) {
                 opened[options.shards().indexOf(shard)] = saved.position();
@@ -248,6 +250,11 @@ public final class IndexStore {
     /** The heap that changes since their documents were indexed take, as rows and in columns. */
     public long changedBytes() {
         return shown.changedBytes() + columns.bytes();
+    }
+
+    /** The rows' part of {@link #changedBytes}. */
+    public long changedRowBytes() {
+        return shown.changedBytes();
     }
 
     /** The size of the documents whose text no segment has. */
@@ -325,7 +332,16 @@ public final class IndexStore {
 
     /** See {@link StoreOptions#batchBytes}. */
     public long batchBytes() {
-        return options.batchBytes();
+        return batchBytes;
+    }
+
+    /**
+     * Lowers the budgets of its options, or raises them to those again. Changes that are over theirs get indexed or merged, and
+     * writes do not wait for that. Any thread may call.
+     */
+    public void limit(long mostChangedBytes, long mostBatchBytes) {
+        shown.limitChanges(Math.min(mostChangedBytes, options.changedBytes()));
+        batchBytes = Math.min(mostBatchBytes, options.batchBytes());
     }
 
     /** Null if none is due, or none is much smaller than those that are running. */
@@ -337,7 +353,11 @@ public final class IndexStore {
     public @Nullable SegmentJob nextMerge(long mostBytes) throws IOException {
         SegmentJob job =
                 merge(planner.dueReclaim(rules.isBloated(shown.segments()) ? Long.MAX_VALUE : mostBytes), true);
-        return job != null || mostBytes == 0 ? job : merge(planner.dueMerge(mostBytes, options.changedBytes()), false);
+        long budget = shown.mostChangedBytes();
+        if (job == null && budget < options.changedBytes()) {
+            job = merge(planner.dueUnloading(budget + options.changedBytes() / 8), false);
+        }
+        return job != null || mostBytes == 0 ? job : merge(planner.dueMerge(mostBytes, budget), false);
     }
 
     /** A merge that frees the memory of fields. Null if there is none, or another merge is running. */
@@ -365,12 +385,12 @@ public final class IndexStore {
 
     /** Whether changed rows have gone well past the point at which {@link #nextRelief} begins, here or on another copy. */
     public boolean isOverdueForRelief() {
-        return shown.changedBytes() >= options.changedBytes() * 0.96;
+        return shown.changedBytes() >= shown.mostChangedBytes() * 0.96;
     }
 
     /** Indexes changed documents again. Null unless their rows have nearly used up their memory. */
     public @Nullable SegmentJob nextRelief() throws IOException {
-        return shown.changedBytes() < options.changedBytes() * MergeRules.RELIEVED_FROM
+        return shown.changedBytes() < shown.mostChangedBytes() * MergeRules.RELIEVED_FROM
                         || planner.reliefsRunning() >= MOST_RELIEFS
                         || planner.isCrowded()
                 ? null
@@ -384,14 +404,13 @@ public final class IndexStore {
                 byShard(searchable));
     }
 
-    /** The parents of a joined partition may each have used up this one's room for rows, and are still open on this node. */
-    private void relieveWhileRegrouping() throws IOException {
-        while (shown.changedBytes() > options.changedBytes() / 4) {
-            install(requireNonNull(relief()).build().get());
-            while (installSome()) {
-                // Nothing else waits for this thread yet.
-            }
+    /** It installs no other segment, which could take a document whose changed row is yet to be restored. */
+    private void relieveAtOnce() throws IOException {
+        TableSegment built = shown.add(requireNonNull(relief()).build().get());
+        while (!built.isInstalled()) {
+            table.offer(built);
         }
+        planner.noteInstalled(built.stored.id());
     }
 
     private Map<Integer, Long> byShard(long[] positions) {

@@ -117,6 +117,15 @@ final class MergeRules {
                 .toList();
     }
 
+    /** A segment to write again for the sake of its loaded columns, or none. */
+    List<TableSegment> chooseToUnload(List<TableSegment> all) {
+        return all.stream()
+                .max(Comparator.comparingLong(
+                        segment -> segment.stored.columns().loadedBytes()))
+                .map(fullest -> mergeable(List.of(fullest)).toList())
+                .orElse(List.of());
+    }
+
     private List<TableSegment> ofLikeSize(List<TableSegment> bySize, long mostBytes) {
         for (int first = 0; first + LEAST_SEGMENTS <= bySize.size(); first++) {
             long limit = Math.max(TINY_BYTES, SPREAD * bySize.get(first).liveBytes());

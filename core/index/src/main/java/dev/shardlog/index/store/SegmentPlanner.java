@@ -108,6 +108,14 @@ final class SegmentPlanner {
                 : rules.chooseToReclaim(shown.segments(), mostBytes);
     }
 
+    /** The segment with the most in loaded columns, which its merge frees. Empty unless all have more than so many bytes. */
+    List<TableSegment> dueUnloading(long mostBytes) {
+        long loaded = shown.segments().stream()
+                .mapToLong(segment -> segment.stored.columns().loadedBytes())
+                .sum();
+        return loaded <= mostBytes || isMerging() ? List.of() : rules.chooseToUnload(shown.segments());
+    }
+
     /** Empty if no merge would free the memory of any field. */
     List<TableSegment> dueCompaction() throws IOException {
         return Compaction.best(

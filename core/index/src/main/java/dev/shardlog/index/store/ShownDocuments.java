@@ -4,6 +4,7 @@ import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.sources.Key;
 import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.store.ColumnChanges.Edit;
 import dev.shardlog.index.store.TableSegment.Place;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ final class ShownDocuments {
     private final LiveColumns columns;
     private final ColumnChanges columnChanges;
     private final KeyHints hints;
-    private final long mostChangedBytes;
+    private volatile long mostChangedBytes;
 
     /** Largest first, since most keys are there. */
     private final List<TableSegment> segments = new ArrayList<>();
@@ -29,7 +30,17 @@ final class ShownDocuments {
         this.mostChangedBytes = mostChangedBytes;
         this.hints = new KeyHints(mostChangedBytes / 16);
         this.columns = columns;
-        this.columnChanges = new ColumnChanges(columns);
+        this.columnChanges = new ColumnChanges(columns, this::hasRoomInColumns);
+    }
+
+    /** Changes the budget of changed rows and columns. Any thread may call. */
+    void limitChanges(long bytes) {
+        mostChangedBytes = bytes;
+        columns.limit(bytes);
+    }
+
+    long mostChangedBytes() {
+        return mostChangedBytes;
     }
 
     List<TableSegment> segments() {
@@ -113,17 +124,26 @@ final class ShownDocuments {
     }
 
     /**
-     * Shows another row with the same text.
+     * What it takes to show another row with the same text. Null if there is no room for that.
      *
      * @param mapping null if no search can ask for the document's fields
      */
-    void change(Place place, Row row, @Nullable Mapping mapping) throws IOException {
+    @Nullable
+    List<Edit> prepare(Place place, Row row, @Nullable Mapping mapping) throws IOException {
+        if (changedBytes > mostChangedBytes || !hasRoomInColumns()) {
+            return null;
+        }
+        return mapping == null
+                ? List.of()
+                : columnChanges.prepare(place.segment().stored.columns(), place.doc(), mapping, place.row(), row);
+    }
+
+    /** Shows the row that these edits were prepared for. */
+    void change(Place place, Row row, List<Edit> edits) throws IOException {
         setRow(place.segment(), place.doc(), row);
         place.segment().noteUnsaved(place.doc());
         unpublished = true;
-        if (mapping != null) {
-            columnChanges.change(place.segment().stored.columns(), place.doc(), mapping, place.row(), row);
-        }
+        columnChanges.make(place.segment().stored.columns(), place.doc(), edits);
     }
 
     private void setRow(TableSegment segment, int doc, @Nullable Row row) {
@@ -145,7 +165,7 @@ final class ShownDocuments {
     }
 
     /** Columns have what rows leave of their common budget, and a little in any case. */
-    boolean hasRoomInColumns() {
+    private boolean hasRoomInColumns() {
         return columns.bytes() <= Math.max(mostChangedBytes / 8, mostChangedBytes - changedBytes);
     }
 }

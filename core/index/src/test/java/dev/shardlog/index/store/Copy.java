@@ -31,9 +31,12 @@ final class Copy {
     IndexStore store;
     long[] applied;
 
+    /** The budget that it next opens with. */
+    long changedBytes;
+
+
     private final History history;
     private final Random random;
-    private final long changedBytes;
     private List<Notes> notes;
 
     Copy(History history, List<Integer> shards, Random random, long changedBytes, List<Copy> parents) throws Exception {

@@ -1,5 +1,7 @@
 package dev.shardlog.index.store;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -61,6 +63,79 @@ class StoreMemoryTest {
         fill(copy, DOCUMENTS, doc -> members(10, n -> "\"f" + (doc + 10 * n) % 100 + "\":" + random.nextDouble()));
         copy.settle();
         assertChangesFit(copy, 100, n -> Write.set("shop", "id-0", "{\"f" + n + "\":9.99}"));
+    }
+
+    @Test
+    void oneWriteThatChangesManyColumns() throws Exception {
+        Copy copy = copy(members(100, n -> "\"f" + n + "\":{\"type\":\"double\"}"));
+        IntFunction<String> prices = doc -> members(100, n -> "\"f" + n + "\":" + random.nextDouble());
+        fill(copy, DOCUMENTS, prices);
+        copy.settle();
+
+        assertChangesFit(copy, 3, n -> Write.set("shop", "id-" + n, prices.apply(n)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void aCheckpointOfALargerHeap(int fields) throws Exception {
+        Copy large = changedOnALargerHeap(fields);
+        large.checkpoint();
+        large.changedBytes = BUDGET;
+
+        large.reopen();
+
+        assertThat(large.store.changedBytes()).isLessThan(BUDGET * 3 / 2);
+        ViewCheck.of(history, large).run();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void aBudgetThatIsLowered(int fields) throws Exception {
+        Copy large = changedOnALargerHeap(fields);
+
+        large.store.limit(BUDGET, BUDGET);
+
+        assertThat(large.store.isFull()).isFalse();
+        large.settle();
+        assertThat(large.store.changedBytes()).isLessThan(BUDGET * 5 / 4);
+        ViewCheck.of(history, large).run();
+    }
+
+    /** With one field, the rows take the memory, and with many, the columns. */
+    private Copy changedOnALargerHeap(int fields) throws Exception {
+        Copy large = copy(members(fields, n -> "\"f" + n + "\":{\"type\":\"double\"}"));
+        large.changedBytes = 4 * BUDGET;
+        large.reopen();
+        IntFunction<String> prices = doc -> members(fields, n -> "\"f" + n + "\":" + random.nextDouble());
+        fill(large, fields == 1 ? 10 * DOCUMENTS : DOCUMENTS, prices);
+        large.settle();
+        fill(large, fields == 1 ? 10 * DOCUMENTS : 2, prices);
+        assertThat(large.store.changedBytes()).isGreaterThan(2 * BUDGET);
+        return large;
+    }
+
+    @Test
+    void aPartitionThatStartsFromTheMiddleOfAMergeKeepsEveryChange() throws Exception {
+        Copy parent = copy(
+                "{\"stock\":{\"type\":\"long\"},\"note\":{\"type\":\"keyword\",\"index\":false,\"doc_values\":false}}");
+        for (int n = 0; n < 200; n++) {
+            history.append(Write.upsert("shop", "id-" + n, "{\"stock\":0,\"note\":\"" + "x".repeat(500) + "\"}"));
+            if (n % 25 == 24) {
+                parent.apply(Integer.MAX_VALUE);
+                parent.store.install(parent.store.freeze(0).build().get());
+                parent.store.installSome();
+            }
+        }
+        parent.apply(0);
+        parent.store.install(parent.store.nextMerge().build().get());
+        for (int n = 0; n < 200; n++) {
+            history.append(Write.add("shop", "id-" + n, "{\"stock\":1}"));
+        }
+        parent.apply(Integer.MAX_VALUE);
+
+        Copy child = new Copy(history, History.SHARDS, random, BUDGET, List.of(parent));
+
+        ViewCheck.of(history, child).run();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.shardlog.query.model;
 
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPool;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -19,14 +20,27 @@ public final class SearchMemory {
     private static final int BYTES_PER_JSON_VALUE = 64;
 
     private final long totalBytes;
+    private final HeapPool pool;
+    private final HeapPool.Share inPool;
     private long grantedBytes;
 
     public SearchMemory(long totalBytes) {
-        this.totalBytes = totalBytes;
+        this(totalBytes, HeapPool.unlimited());
     }
 
-    public static SearchMemory ofThisHeap() {
-        return new SearchMemory(shareOf(Runtime.getRuntime().maxMemory()));
+    public SearchMemory(long totalBytes, HeapPool pool) {
+        this.totalBytes = totalBytes;
+        this.pool = pool;
+        this.inPool = pool.share(totalBytes / 8);
+    }
+
+    public static SearchMemory ofThisHeap(HeapPool pool) {
+        return new SearchMemory(shareOf(Runtime.getRuntime().maxMemory()), pool);
+    }
+
+    /** What it shares with the rest of its process. */
+    public HeapPool pool() {
+        return pool;
     }
 
     /** What one request may reserve. */
@@ -104,15 +118,19 @@ public final class SearchMemory {
                                 + " ask for fewer hits, documents, buckets or clauses");
             }
             synchronized (SearchMemory.this) {
-                long room = (needed <= USUAL_BYTES ? totalBytes : totalBytes / 8 * 7) - (grantedBytes - granted);
+                long all = Math.min(totalBytes, inPool.limit());
+                long room = (needed <= USUAL_BYTES ? all : all / 8 * 7) - (grantedBytes - granted);
                 if (closed || needed > room) {
                     throw new Failure(
                             Failure.Kind.OVERLOADED,
-                            "other searches and gets fill the memory that this node has for them");
+                            all < totalBytes
+                                    ? "indexing and other requests fill the memory of this node"
+                                    : "other searches and gets fill the memory that this node has for them");
                 }
                 // A little more than is needed, so that few additions take the lock.
                 long grant = Math.max(granted, Math.min(needed + needed / 16, Math.min(room, limit())));
                 grantedBytes += grant - granted;
+                inPool.hold(grantedBytes);
                 granted = grant;
             }
         }
@@ -123,6 +141,7 @@ public final class SearchMemory {
             synchronized (SearchMemory.this) {
                 closed = true;
                 grantedBytes -= granted;
+                inPool.hold(grantedBytes);
                 granted = 0;
             }
         }

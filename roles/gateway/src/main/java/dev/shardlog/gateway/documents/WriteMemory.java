@@ -22,9 +22,11 @@ final class WriteMemory {
 
     WriteMemory(Loop loop, DocumentClient documents) {
         this.loop = loop;
-        this.actions = new MemoryQueue(loop, 2 * documents.memory().mostForOne());
+        this.actions = new MemoryQueue(
+                loop, 2 * documents.memory().mostForOne(), documents.memory().pool());
         // Less than an indexer with the same heap keeps, so that none is forgotten before it is asked for.
-        this.sources = new MemoryQueue(loop, documents.memory().mostForOne() / 2);
+        this.sources = new MemoryQueue(
+                loop, documents.memory().mostForOne() / 2, documents.memory().pool());
         this.mostSourceBytes = documents.mostDetailBytes();
     }
 

@@ -5,13 +5,14 @@ import dev.shardlog.host.HttpServer;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.warmup.WarmUp;
+import dev.shardlog.runtime.HeapPool;
 
 /** The HTTP API of a writer or an indexer. It has a loop and connections of its own, so that reads never slow writes. */
 final class GatewayPart {
     private GatewayPart() {}
 
     /** Listens only once its code is loaded. Until then a client is refused at once, and tries another node. */
-    static HttpServer start(Node node, WarmUp warmUp) {
+    static HttpServer start(Node node, WarmUp warmUp, HeapPool heap) {
         Host host = node.newHost("http");
         Gateway gateway = host.build(() -> Gateway.connect(
                 host.loop(),
@@ -19,13 +20,14 @@ final class GatewayPart {
                 host.metadata(),
                 new Backends(host),
                 node.config().name(),
-                node.secrets().token()));
+                node.secrets().token(),
+                heap));
         warmUp.loadCode();
         return new HttpServer(
                 host.eventLoop(),
                 node.config().httpListenAddress(),
                 node.credentials().tls(),
-                Gateway.LIMITS,
+                Gateway.LIMITS.countedIn(heap),
                 gateway);
     }
 }

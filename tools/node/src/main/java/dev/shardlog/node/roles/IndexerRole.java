@@ -64,7 +64,7 @@ final class IndexerRole {
         Runtime jvm = Runtime.getRuntime();
         CompletableFuture<Done> warm = new CompletableFuture<>();
         CheckedBucket bucket = host.build(() -> checkedBucket(host));
-        host.build(() -> new Indexer(
+        Indexer indexer = host.build(() -> new Indexer(
                         host.loop(),
                         host.network(),
                         host.metadata(),
@@ -81,7 +81,7 @@ final class IndexerRole {
                         IndexerTuning.forMachine(jvm.maxMemory(), softMaxHeapBytes(), jvm.availableProcessors()))
                 .holdBackUntil(warm));
         try (WarmUp warmUp = new WarmUp(Role.INDEXER)) {
-            GatewayPart.start(node, warmUp);
+            GatewayPart.start(node, warmUp, indexer.heap());
             warmUp.compileCode();
             host.loop().execute(() -> warm.complete(Done.DONE));
         }

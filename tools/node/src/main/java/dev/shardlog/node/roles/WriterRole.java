@@ -4,6 +4,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.warmup.WarmUp;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.writer.Writer;
 import dev.shardlog.writer.WriterTuning;
 
@@ -13,7 +14,7 @@ final class WriterRole {
 
     static void start(Node node, Host host) {
         try (WarmUp warmUp = new WarmUp(Role.WRITER)) {
-            GatewayPart.start(node, warmUp);
+            GatewayPart.start(node, warmUp, HeapPool.unlimited());
         }
         host.build(() -> new Writer(
                 host.loop(),

@@ -16,6 +16,7 @@ import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.writer.Writer;
@@ -69,7 +70,7 @@ final class ToyCluster {
                 backends,
                 WriterTuning.DEFAULT);
         INDEXERS.forEach(name -> startIndexer(name, withLucene));
-        this.gateway = Gateway.connect(loop, network, metadata, backends, WRITER, TOKEN);
+        this.gateway = Gateway.connect(loop, network, metadata, backends, WRITER, TOKEN, HeapPool.unlimited());
     }
 
     private void startIndexer(String name, boolean withLucene) {

@@ -20,6 +20,7 @@ import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Codecs;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.testkit.OddInput;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimNode;
@@ -198,7 +199,8 @@ class GatewayFuzzTest {
                 join(node, metadata, Role.WRITER),
                 name -> backend,
                 WriterTuning.DEFAULT);
-        gateway = Gateway.connect(node, node.network(), metadata, name -> backend, "writer", "fuzz");
+        gateway = Gateway.connect(
+                node, node.network(), metadata, name -> backend, "writer", "fuzz", HeapPool.unlimited());
     }
 
     /** On an empty disk. The size of its buffers decides how its writes fall into pages and refreshes. */

@@ -1,0 +1,107 @@
+package dev.shardlog.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.HeapPool;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An indexer's budgets share one pool, which is less than its heap. */
+class IndexerMemoryTest {
+    private static final long HEAP = 24 << 20;
+    private static final int PRODUCTS = 6_000;
+    private static final String ALL = "{\"match_all\":{}}";
+
+    private final Rig rig = new Rig(1, 2, 1, 1, 2);
+    private final HeapPool pool;
+    private long mostHeld;
+
+    IndexerMemoryTest() {
+        rig.tuning = IndexerTuning.forMachine(HEAP, HEAP, 4);
+        pool = rig.startAll().indexers.get("indexer-1").heap();
+        rig.create("shop", "{\"price\":{\"type\":\"long\"},\"fits\":{\"type\":\"keyword\"},\"about\":{\"type\":\"text\"}}");
+    }
+
+    @Test
+    void everyKindOfLoadAtOnceFitsTheHeapAndGetsDone() {
+        String fits = "{\"price\":1,\"fits\":\"" + "x".repeat(1500) + "\"}";
+        write(PRODUCTS, n -> Write.upsert("shop", "id-" + n, fits));
+        write(PRODUCTS, n -> Write.set("shop", "id-" + n, "{\"price\":2}"));
+        runUntilApplied();
+        String wide = IntStream.range(0, 50)
+                .mapToObj(n -> "\"f" + n + "\":\"oak\"")
+                .collect(Collectors.joining(",", "{", "}"));
+        String text = "{\"about\":\"" + "1 ".repeat(2000) + "\"}";
+        for (int round = 0; round < 20; round++) {
+            int first = round;
+            write(3, n -> Write.upsert("wide-" + (3 * first + n), "a", wide));
+            write(PRODUCTS / 20, n -> Write.set("shop", "id-" + (20 * n + first), "{\"price\":3}"));
+            write(60, n -> Write.upsert("shop", "text-" + first + "-" + n, text));
+            runUntilApplied();
+        }
+
+        assertThat(mostHeld).as("the budgets together").isBetween(HEAP / 2, HEAP);
+        rig.refresh("shop");
+        assertThat(rig.count("shop", "{\"term\":{\"price\":3}}")).isEqualTo(PRODUCTS);
+        assertThat(rig.count("shop,wide-*", ALL)).isEqualTo(PRODUCTS + 20 * 63);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void whileOthersHoldThePoolOnlyLargeSearchesAreRefused() {
+        HeapPool.Share others = pool.share(0);
+        others.hold(HEAP);
+        write(1000, n -> Write.upsert("shop", "id-" + n, "{\"about\":\"" + "oak ".repeat(200) + "\"}"));
+        rig.refresh("shop");
+
+        assertThat(rig.count("shop", ALL)).isEqualTo(1000);
+        assertThatThrownBy(() -> rig.search("shop", "{\"size\":1000}")).hasMessageContaining("fill the memory");
+        others.close();
+        rig.world.runFor(Duration.ofSeconds(2));
+        assertThat(rig.search("shop", "{\"size\":1000}").at("/hits/hits")).hasSize(1000);
+    }
+
+    @Test
+    void aReplicaThatIsShortOfMemoryWaitsSaysSoAndGoesOn() {
+        HeapPool.Share others = pool.share(0);
+        others.hold(HEAP);
+        rig.slowLanes.put("indexer-1", "invert");
+        write(2000, n -> Write.upsert("shop", "id-" + n, "{\"about\":\"" + "oak ".repeat(1000) + "\"}"));
+
+        rig.world.runUntil(Duration.ofMinutes(1), "a problem", () -> !problems().isEmpty());
+        assertThat(problems()).allMatch(problem -> problem.contains("waits for memory"));
+        assertThat(pool.freeBytes()).isGreaterThan(-HEAP * 2 / 3);
+
+        others.close();
+        rig.slowLanes.clear();
+        runUntilApplied();
+        rig.refresh("shop");
+        assertThat(rig.count("shop", ALL)).isEqualTo(2000);
+        assertThat(problems()).isEmpty();
+    }
+
+    private void write(int count, IntFunction<Write> write) {
+        rig.appendAll(IntStream.range(0, count).mapToObj(write).toList());
+    }
+
+    private void runUntilApplied() {
+        rig.world.runUntil(Duration.ofMinutes(5), "every write", () -> {
+            mostHeld = Math.max(mostHeld, rig.tuning.poolBytes() - pool.freeBytes());
+            return rig.conditions.get("indexer-1").copies().stream()
+                            .mapToLong(Condition.Copy::writes)
+                            .sum()
+                    == rig.log.stream().mapToLong(List::size).sum();
+        });
+    }
+
+    private List<String> problems() {
+        return rig.conditions.get("indexer-1").problems();
+    }
+}
