@@ -1,5 +1,8 @@
 package dev.shardlog.index.search;
 
+import org.apache.lucene.util.packed.PackedLongValues;
+import org.apache.lucene.util.packed.PackedInts;
+import java.util.Arrays;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import dev.shardlog.index.store.Schema;
@@ -18,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How many of a segment's live documents were built with a field, and their words there. Each count starts from the one before,
- * and reads only the documents that have died or come alive since. A long text that release 0.3.0 indexed counts as long as its
- * norm says, wherever it lies. Any thread may call.
+ * and reads only the documents that have died or come alive since. Any thread may call.
  */
 final class FieldSize {
     /** Gives the words of rising documents. */
@@ -32,8 +34,8 @@ final class FieldSize {
     private final String field;
     private final int maxDoc;
 
-    /** By document, for a keyword with no column, which only its postings tell of. */
-    private final int @Nullable [] termCounts;
+    /** By document, where only the postings tell: for a keyword with no column, and the long texts that release 0.3.0 indexed. */
+    private final @Nullable PackedLongValues counted;
 
     private volatile Count last;
 
@@ -41,26 +43,38 @@ final class FieldSize {
         Terms terms = Terms.getTerms(segment, field);
         this.field = field;
         this.maxDoc = segment.maxDoc();
-        this.termCounts = segment.getNormValues(field) == null && segment.getSortedSetDocValues(field) == null
-                ? countTerms(terms, maxDoc)
-                : null;
+        this.counted = hasAllLengths(segment, field, terms) ? null : countWords(terms, maxDoc);
         this.last = new Count(new FixedBitSet(maxDoc), 0, 0);
     }
 
-    private static int[] countTerms(Terms terms, int maxDoc) throws IOException {
+    private static boolean hasAllLengths(LeafReader segment, String field, Terms terms) throws IOException {
+        if (segment.getNormValues(field) == null) {
+            return segment.getSortedSetDocValues(field) != null;
+        }
+        Lengths lengths = lengthsIn(segment, field);
+        long words = 0;
+        for (int doc = 0; doc < segment.maxDoc(); doc++) {
+            words += lengths.of(doc);
+        }
+        return words == terms.getSumTotalTermFreq();
+    }
+
+    private static PackedLongValues countWords(Terms terms, int maxDoc) throws IOException {
         int[] counts = new int[maxDoc];
         PostingsEnum docs = null;
         for (TermsEnum each = terms.iterator(); each.next() != null; ) {
-            docs = each.postings(docs, PostingsEnum.NONE);
+            docs = each.postings(docs, PostingsEnum.FREQS);
             for (int doc = docs.nextDoc(); doc != NO_MORE_DOCS; doc = docs.nextDoc()) {
-                counts[doc]++;
+                counts[doc] += docs.freq();
             }
         }
-        return counts;
+        PackedLongValues.Builder packed = PackedLongValues.packedBuilder(PackedInts.COMPACT);
+        Arrays.stream(counts).forEach(packed::add);
+        return packed.build();
     }
 
     long bytes() {
-        return maxDoc / Byte.SIZE + (termCounts == null ? 0 : (long) Integer.BYTES * maxDoc);
+        return maxDoc / Byte.SIZE + (counted == null ? 0 : counted.ramBytesUsed());
     }
 
     /** @param live is never changed */
@@ -68,7 +82,7 @@ final class FieldSize {
     Statistics.Size among(LeafReader segment, FixedBitSet live) throws IOException {
         Count count = last;
         if (count.live() != live) {
-            count = recount(lengthsIn(segment, field, termCounts), count, live);
+            count = recount(counted != null ? counted::get : lengthsIn(segment, field), count, live);
             last = count;
         }
         return new Statistics.Size(count.documents(), count.words());
@@ -90,10 +104,7 @@ final class FieldSize {
         return new Count(live, documents, words);
     }
 
-    private static Lengths lengthsIn(LeafReader segment, String field, int @Nullable [] termCounts) throws IOException {
-        if (termCounts != null) {
-            return doc -> termCounts[doc];
-        }
+    private static Lengths lengthsIn(LeafReader segment, String field) throws IOException {
         NumericDocValues norms = segment.getNormValues(field);
         if (norms == null) {
             SortedSetDocValues column = DocValues.getSortedSet(segment, field);

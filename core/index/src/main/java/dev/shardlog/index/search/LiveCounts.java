@@ -90,8 +90,7 @@ final class LiveCounts {
 
     private static Statistics.Size builtSize(SearchedSegment segment, String field) throws IOException {
         Terms terms = Terms.getTerms(segment.reader(), field);
-        // Of a text, Lucene's total may have words that no document's length has.
-        if (terms.getDocCount() == 0 || (!terms.hasFreqs() && segment.leaf().liveCount() == segment.maxDoc())) {
+        if (terms.getDocCount() == 0 || segment.leaf().liveCount() == segment.maxDoc()) {
             return new Statistics.Size(terms.getDocCount(), terms.getSumTotalTermFreq());
         }
         return segment.cached(new SizeKey(field), () -> new FieldSize(segment.reader(), field), FieldSize::bytes)

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 
 class FieldSizeTest {
     @Test
-    @KnownBug(id = "wrong-17", failsWith = "the live words")
     void longTextsThatHaveOnlyTheirNormsAreCountedExactly() throws IOException {
         assertThat(wordsOfLast(920, 1045)).as("the live words").isEqualTo(1045);
     }
