@@ -45,11 +45,11 @@ public enum Op {
         throw Failure.invalid("unknown op '" + label + "'; use upsert, set, add or delete");
     }
 
-    byte code() {
+    public byte code() {
         return code;
     }
 
-    static Op coded(byte code) {
+    public static Op coded(byte code) {
         if (code < 1 || code > ALL.size()) {
             throw Failure.invalid("unknown op code " + code);
         }

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -94,7 +95,6 @@ class UpgradeTest {
 
     /** The second condition names the first write's position, so that one had been answered as applied. */
     @Test
-    @KnownBug(id = "loss-15", failsWith = "documents after a delete that had got 200")
     void norIsOneThatTheOldFilesDoNotCover() {
         Rig rig = new Rig(1, 1, 1);
         List<LogRecord> log = rig.log.getFirst();
@@ -113,6 +113,54 @@ class UpgradeTest {
                 .map(replica -> replica.get("documents").intValue())
                 .as("documents after a delete that had got 200")
                 .containsExactly(0);
+    }
+
+    /** The sale at 2 really lost its race. A restart comes between the one at 4 and its proof, and that one needs a new field. */
+    @ParameterizedTest
+    @ValueSource(ints = {LogRecord.FIRST_RULES, LogRecord.LATEST_RULES})
+    void aChainOfSalesComesBackWholeAndOnlyFromTheOldRelease(int rules) {
+        Rig rig = new Rig(1, 1, 2).startAll();
+        List<LogRecord> log = rig.log.getFirst();
+        BiConsumer<String, Integer> set = (json, seqNo) -> log.add(new LogRecord(
+                log.size(),
+                0,
+                new Write(Op.SET, "shop", "id-0", json.getBytes(UTF_8), seqNo < 0 ? new byte[0] : ifSeqNo(seqNo)),
+                rules));
+        log.add(record(0, "{\"stock\":100}"));
+        set.accept("{\"stock\":99}", 0);
+        set.accept("{\"lost\":true}", 0);
+        set.accept("{\"price\":5}", -1);
+        set.accept("{\"stock\":98,\"buyer\":\"ann\"}", 1);
+        rig.awaitCleanup();
+        rig.restart("indexer-1", new MemoryFolders());
+        rig.awaitReady();
+        set.accept("{\"stock\":97}", 4);
+        set.accept("{\"stock\":96}", 5);
+
+        String expected = rules == LogRecord.FIRST_RULES
+                ? "{\"stock\":96,\"price\":5,\"buyer\":\"ann\"}"
+                : "{\"stock\":99,\"price\":5}";
+        rig.refresh("shop");
+        assertThat(rig.get("shop", "id-0").get("_source")).isEqualTo(Rig.JSON.readTree(expected));
+        assertThat(rig.search("shop", "{}").at("/hits/hits/0/_source")).isEqualTo(Rig.JSON.readTree(expected));
+        assertThat(rig.await(rig.client.digest(0)).get("agree").booleanValue()).isTrue();
+    }
+
+    /** The log is the same if the first upsert was applied and the sender of the second got 409. */
+    @Test
+    @KnownBug(id = "loss-15", failsWith = "an update that had got 200")
+    void norIsOneThatNoLaterConditionNames() {
+        Rig rig = new Rig(1, 1, 1);
+        List<LogRecord> log = rig.log.getFirst();
+        byte[] sold = "{\"stock\":99}".getBytes(UTF_8);
+        log.add(record(0, "{}"));
+        log.add(new LogRecord(1, 0, Write.upsert("shop", "id-0", "{}"), LogRecord.FIRST_RULES));
+        log.add(new LogRecord(2, 0, new Write(Op.UPSERT, "shop", "id-0", sold, ifSeqNo(0)), LogRecord.FIRST_RULES));
+        rig.startAll();
+
+        assertThat(rig.document("shop", "id-0").source())
+                .as("an update that had got 200")
+                .isEqualTo(sold);
     }
 
     private static byte[] ifSeqNo(long seqNo) {

@@ -85,6 +85,7 @@ public final class Effects {
     /** The writes of one shard. */
     public final class ShardEffects {
         private final Notes notes;
+        private final Doubts doubts;
         private final Shortages ofIndexes;
         private final Shortages ofFields;
         private final Map<String, Mapping> pastMappings = new HashMap<>();
@@ -93,11 +94,12 @@ public final class Effects {
 
         private ShardEffects(Notes notes) {
             this.notes = notes;
+            this.doubts = new Doubts(notes);
             this.ofIndexes = Shortages.of(state, Shortages.Kind.INDEXES, notes.shard());
             this.ofFields = Shortages.of(state, Shortages.Kind.FIELDS, notes.shard());
         }
 
-        /** Null, with nothing changed, if the write has to wait for the metadata. */
+        /** Null, with nothing of it applied, if the write has to wait for the metadata. */
         public @Nullable Outcome apply(LogRecord record) throws IOException {
             notes.advance(record.timestamp());
             Turn turn;
@@ -120,6 +122,9 @@ public final class Effects {
         private Outcome noted(Turn turn, String scope, Outcome outcome) throws IOException {
             if (turn.has(Conditions.KEYED)) {
                 notes.rememberOutcome(turn.record(), outcome);
+            }
+            if (outcome.kind() == Outcome.Kind.CONFLICT) {
+                doubts.remember(scope, turn.record());
             }
             if (turn.conditions() == null
                     && outcome.isRefusal()
@@ -163,6 +168,13 @@ public final class Effects {
             Conditions conditions = turn.conditions();
             long position = turn.record().position();
             StoredDocument old = documents.locate(mapping.index(), write.id());
+            LogRecord earlier = doubts.provedBy(mapping.index(), turn.record(), conditions, old);
+            if (earlier != null) {
+                if (change(mapping, new Turn(earlier, null)) == null) {
+                    return null;
+                }
+                old = documents.locate(mapping.index(), write.id());
+            }
             boolean whole = turn.givesWholeDocument(old);
             if (old == null && !whole && (write.op() != Op.DELETE || conditions == null)) {
                 return conditions == null && write.op() != Op.DELETE

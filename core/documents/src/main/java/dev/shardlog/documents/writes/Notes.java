@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * generation/SHARD/NAME    its version is the generation of {@link Names} that writes to the name belong to
  * deleted/SCOPE/ID         its version is that of a recent deletion
  * outcome/SHARD/POSITION   the outcome of a write whose request has an idempotency key
+ * doubted/POSITION/SCOPE/ID   one of the {@link Doubts}
  * rejected/SHARD/PAGE      a page of the {@link RejectionLog}
  * </pre>
  */
