@@ -6,13 +6,17 @@ import java.util.List;
 
 /**
  * The heap that a node's Lucene fields may take, which grows with fields times segments and not with documents. A batch is
- * indexed only if its fields fit. While one does not, every replica {@linkplain IndexStore#nextCompaction compacts}. It lives on the loop.
+ * indexed only if its fields fit. While one does not, every replica {@linkplain IndexStore#nextCompaction compacts}. If that is not
+ * enough, its widest indexes are {@linkplain IndexStore#setAside set aside} until there is room. It lives on the loop.
  */
 final class FieldMemory {
     /** Measured with references of 8 bytes, as the indexer's collector has them. */
     private static final long BYTES_IN_SEGMENT = 1_500;
 
     private static final long BYTES_WHILE_WRITTEN = 3_000;
+
+    /** A batch that takes of the spare room leaves so many times as much, so a narrower one always fits after it. */
+    private static final long NARROWER = 8;
 
     private final long mergeBytes;
     private final long segmentBytes;
@@ -50,10 +54,27 @@ final class FieldMemory {
                 || fieldsInSegments() * BYTES_IN_SEGMENT > segmentBytes + mostFieldsInMerge() * BYTES_IN_SEGMENT;
     }
 
-    /** While nothing is written or can be merged, a batch may borrow that room until it is a segment. */
-    private boolean fitsWithRoomOfMerges(long fields) {
-        return shares.stream().allMatch(share -> share.reservedBytes == 0 && share.store.isCompact())
-                && (fieldsInSegments() + fields) * BYTES_IN_SEGMENT <= segmentBytes;
+    boolean hasSetAside() {
+        return shares.stream().anyMatch(share -> !share.store.setAside().isEmpty());
+    }
+
+    /** Whether nothing is written or can be merged, so that waiting makes no room. */
+    boolean isSettled() {
+        return shares.stream().allMatch(share -> share.reservedBytes == 0 && share.store.isCompact());
+    }
+
+    /** The fields of the widest batch that fits. However wide, it fits a node that has few. */
+    long room() {
+        long taken = bytesInSegments()
+                + shares.stream().mapToLong(share -> share.reservedBytes).sum();
+        if (taken <= segmentBytes / 4) {
+            return Long.MAX_VALUE;
+        }
+        long free = segmentBytes - taken;
+        // A batch may borrow the room of merges that have nothing to do, until it is a segment.
+        long usual = free / (isSettled() ? BYTES_IN_SEGMENT : BYTES_WHILE_WRITTEN);
+        long narrow = (free + mergeBytes / 4) / (NARROWER * BYTES_WHILE_WRITTEN);
+        return Math.max(0, Math.max(usual, narrow));
     }
 
     Share shareOf(IndexStore store) {
@@ -73,19 +94,13 @@ final class FieldMemory {
             this.store = store;
         }
 
-        /** Takes room for a batch until {@link #release}, if there is any. However wide, it fits a node that has few. */
+        /** Takes room for a batch until {@link #release}, if there is any. */
         boolean reserve(long fields) {
             long bytes = fields * BYTES_WHILE_WRITTEN;
-            long taken = fieldsInSegments() * BYTES_IN_SEGMENT
-                    + shares.stream().mapToLong(share -> share.reservedBytes).sum();
             // Only a much narrower batch overtakes one that has waited longer.
             boolean inTurn =
                     shares.stream().noneMatch(other -> other.refusals > refusals + 1 && other.wantedBytes <= 2 * bytes);
-            boolean fits = fields == 0
-                    || (inTurn
-                            && (taken <= segmentBytes / 4
-                                    || taken + bytes <= segmentBytes
-                                    || fitsWithRoomOfMerges(fields)));
+            boolean fits = fields == 0 || (inTurn && fields <= room());
             wantedBytes = bytes;
             reservedBytes = fits ? bytes : 0;
             refusals = fits ? 0 : refusals + 1;

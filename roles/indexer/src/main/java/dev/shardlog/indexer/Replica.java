@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoredSegment;
@@ -269,8 +270,11 @@ final class Replica implements LocalCopy {
 
     /** What fills the memory that it has long waited for; empty if it has not. */
     String lackOfMemory() {
-        if (jobs.lacksMemory()) {
-            return "the indexes have too many fields for this heap";
+        List<String> aside =
+                store.setAside().stream().map(Names::nameOf).sorted().toList();
+        if (!aside.isEmpty()) {
+            return "the indexes have too many fields for this heap, so [" + aside.getFirst() + "]"
+                    + (aside.size() > 1 ? " and " + (aside.size() - 1) + " more" : "") + " cannot be searched here";
         }
         return memory.hasWaitedLong() ? "other partitions and requests fill the heap" : "";
     }

@@ -11,8 +11,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Builds a replica's segments, and has the apply lane install them. A <b>refresh</b> indexes the pending documents, on as many
@@ -20,7 +26,12 @@ import java.util.stream.IntStream;
  */
 final class SegmentJobs {
     private static final Duration ROOM_RETRY = Duration.ofMillis(200);
-    private static final int REFUSALS_TO_REPORT = 50;
+
+    /** For so many tries, merges may make room for a refresh, which keeps all the partition's indexes waiting. */
+    private static final int PATIENT_REFUSALS = 15;
+
+    /** How often to look for room for the documents that are set aside. */
+    private static final Duration ASIDE_RETRY = Duration.ofSeconds(1);
 
     /** About a quarter of a second's work. */
     private static final long BYTES_PER_LANE = 2 << 20;
@@ -48,7 +59,28 @@ final class SegmentJobs {
     }
 
     /** @param more whether documents were left for the next */
-    private record Refresh(List<SegmentJob> jobs, long fields, boolean more) {}
+    private record Refresh(List<SegmentJob> jobs, boolean more) {
+        long fields() {
+            return jobs.stream().mapToLong(SegmentJob::fields).sum();
+        }
+
+        /** Sets aside the widest of some indexes, until it has at most so many fields. */
+        Refresh narrowedTo(long mostFields, Predicate<String> may) {
+            Map<String, Long> widths = new TreeMap<>();
+            jobs.forEach(job -> job.fieldsByIndex().forEach((index, width) -> widths.merge(index, width, Long::sum)));
+            List<Map.Entry<String, Long>> widestFirst = widths.entrySet().stream()
+                    .filter(index -> may.test(index.getKey()))
+                    .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                    .toList();
+            Set<String> aside = new HashSet<>();
+            long left = fields();
+            for (int i = 0; i < widestFirst.size() && left > mostFields; i++) {
+                aside.add(widestFirst.get(i).getKey());
+                left -= widestFirst.get(i).getValue();
+            }
+            return new Refresh(jobs.stream().map(job -> job.without(aside)).toList(), more);
+        }
+    }
 
     private record Due(SegmentJob job, boolean inverts) {}
 
@@ -63,8 +95,11 @@ final class SegmentJobs {
     private final Trigger refreshSoon;
     private final long bufferBytes;
     private long unfrozenBytes;
+    private long triedAsideNs;
+    private long compactedNs;
     private int building;
     private boolean refreshing;
+    private boolean bringingBack;
     private boolean inverts;
     private boolean tidies;
     private boolean relieves;
@@ -89,6 +124,8 @@ final class SegmentJobs {
         this.idleMergeLanes = new ArrayDeque<>(lanes.merge());
         this.fields = around.fields().shareOf(store);
         this.memory = memory;
+        this.triedAsideNs = around.loop().nowNs() - ASIDE_RETRY.toNanos();
+        this.compactedNs = triedAsideNs;
         this.bufferBytes = bufferBytes;
         this.refreshSoon = new Trigger(around.loop(), around.tuning().refreshPeriod(), () -> {
             due = true;
@@ -156,24 +193,59 @@ final class SegmentJobs {
             width += job.fields();
             room -= job.heapBytes();
         }
-        return new Refresh(jobs, width, store.unfrozenBytes() > 0);
+        return new Refresh(jobs, store.unfrozenBytes() > 0);
     }
 
     /** On the apply lane. */
     private Refresh freezeOldest() {
-        SegmentJob job = store.freeze(0);
-        return job == null ? new Refresh(List.of(), 0, false) : new Refresh(List.of(job), job.fields(), false);
+        return new Refresh(Stream.ofNullable(store.freeze(0)).toList(), false);
+    }
+
+    /** Indexes documents that are set aside, if some fit now. It takes turns with refreshes. */
+    private void bringBack() {
+        if (closed
+                || refreshing
+                || store.setAside().isEmpty()
+                || !(bringingBack || around.loop().hasElapsed(triedAsideNs, ASIDE_RETRY))) {
+            return;
+        }
+        refreshing = true;
+        triedAsideNs = around.loop().nowNs();
+        boolean going = bringingBack;
+        long room = around.fields().room();
+        replica.onApplyLane(() -> applier.whole(() -> dueBack(room, going)), found -> {
+            bringingBack = found.more();
+            if (found.jobs().isEmpty()) {
+                refreshing = false;
+                refresh();
+            } else {
+                start(found);
+            }
+        });
+    }
+
+    /** On the apply lane. There is no job while the last one's segment is being installed. */
+    private Refresh dueBack(long room, boolean going) throws IOException {
+        SegmentJob job = store.bringBack(room);
+        return new Refresh(Stream.ofNullable(job).toList(), job != null || (going && store.installing() > 0));
     }
 
     private void start(Refresh refresh) {
         if (closed) {
             return;
         }
-        if (!fields.reserve(refresh.fields())) {
+        long room = around.fields().room();
+        // An index that cannot be searched anyway is worth no wait.
+        boolean patient =
+                fields.refusals() < PATIENT_REFUSALS && !around.fields().isSettled();
+        Refresh narrowed = refresh.fields() <= room
+                ? refresh
+                : refresh.narrowedTo(room, index -> !patient || store.setAside().contains(index));
+        if (fields.reserve(narrowed.fields())) {
+            memory.awaitTurn(narrowed.jobs(), () -> build(narrowed));
+        } else {
             around.loop().schedule(ROOM_RETRY, () -> start(refresh));
-            return;
         }
-        memory.awaitTurn(refresh.jobs(), () -> build(refresh));
     }
 
     private void build(Refresh refresh) {
@@ -191,17 +263,22 @@ final class SegmentJobs {
 
     private void endRefresh() {
         refreshing = false;
+        bringBack();
         refresh();
     }
 
     /** Starts what is due. Call after a segment has been installed, and now and then. */
     void planMerges() {
+        bringBack();
         if (closed || planning || idleMergeLanes.isEmpty()) {
             return;
         }
         planning = true;
         int most = idleMergeLanes.size();
-        boolean shortOfMemory = around.fields().isShort();
+        // Looking for a compaction reads every field, which is too slow to do after each refresh for good.
+        boolean shortOfMemory = around.fields().isShort()
+                || (around.fields().hasSetAside() && around.loop().hasElapsed(compactedNs, ASIDE_RETRY));
+        compactedNs = shortOfMemory ? around.loop().nowNs() : compactedNs;
         long largest = mergeBytes;
         boolean early = relieves;
         replica.onApplyLane(() -> applier.whole(() -> dueMerges(most, shortOfMemory, largest, early)), jobs -> {
@@ -235,11 +312,6 @@ final class SegmentJobs {
 
     private void run(SegmentJob job, Worker lane, boolean inverting, Runnable then) {
         replica.step(lane, job.build()::get, segment -> replica.built(segment, inverting, then));
-    }
-
-    /** Whether a refresh has long found no room for its fields. */
-    boolean lacksMemory() {
-        return fields.refusals() >= REFUSALS_TO_REPORT;
     }
 
     void close() {

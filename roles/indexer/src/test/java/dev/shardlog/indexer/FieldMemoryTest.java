@@ -1,10 +1,10 @@
 package dev.shardlog.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Lucene's heap grows with fields times segments, which an indexer keeps within its budget. */
 class FieldMemoryTest {
     private static final String ALL = "{\"match_all\":{}}";
+    private static final String OAK = "{\"match\":{\"f0\":\"oak\"}}";
 
     /** Has room for {@link #MOST_FIELDS} in segments, and for a merge of 600. */
     private static final long LITTLE_BYTES = 6_000_000;
@@ -56,7 +57,6 @@ class FieldMemoryTest {
     }
 
     @Test
-    @KnownBug(id = "hang-14", failsWith = "indexing to go on")
     void deletingTheIndexesWhoseFieldsDoNotFitLetsTheOthersGoOn() {
         Rig rig = start(1, LITTLE_BYTES);
         rig.appendAll(writes(0, 1, "a", 1));
@@ -76,6 +76,36 @@ class FieldMemoryTest {
                 () -> note(rig).problems().isEmpty());
         rig.refresh("t-0");
         assertThat(rig.count("t-0", ALL)).isEqualTo(2);
+    }
+
+    @Test
+    void otherIndexesGoOnAndTheWideOneReturnsOnceThereIsRoom() {
+        Rig rig = start(1, LITTLE_BYTES);
+        rig.appendAll(writes(1, 2, "a", 1000));
+        rig.refresh("t-1");
+        rig.appendAll(writes(2, 3, "id-0", 450));
+        // Far more than may be pending.
+        String large = "{\"f0\":\"" + "oak ".repeat(4000) + "\"}";
+        for (int n = 0; n < 800; n++) {
+            rig.appendAll(List.of(Write.upsert("t-2", "id-" + n, large)));
+        }
+        rig.appendAll(List.of(Write.delete("t-2", "id-0"), Write.set("t-2", "id-1", "{\"price\":5}")));
+        rig.appendAll(writes(0, 1, "a", 2));
+        rig.world.runFor(Duration.ofSeconds(30));
+        rig.appendAll(List.of(Write.set("t-2", "id-2", "{\"price\":5}")));
+        rig.restart("indexer-1", rig.disks.get("indexer-1"));
+        rig.awaitReady();
+
+        assertThat(rig.count("t-0,t-1", OAK)).isEqualTo(2);
+        assertThat(note(rig).problems()).singleElement().asString().contains("[t-2] cannot be searched");
+        assertThatThrownBy(() -> rig.count("t-2", OAK)).hasMessageContaining("[t-2] waits for memory");
+        assertThat(rig.document("t-2", "id-799")).isNotNull();
+
+        rig.await(rig.indexes.delete("t-1", false));
+        rig.world.runUntil(
+                Duration.ofMinutes(1), "no problem", () -> note(rig).problems().isEmpty());
+        assertThat(rig.count("t-2", OAK)).isEqualTo(799);
+        assertThat(rig.count("t-2", "{\"term\":{\"price\":5}}")).isEqualTo(2);
     }
 
     @Test

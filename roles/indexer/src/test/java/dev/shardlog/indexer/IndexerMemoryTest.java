@@ -26,7 +26,9 @@ class IndexerMemoryTest {
     IndexerMemoryTest() {
         rig.tuning = IndexerTuning.forMachine(HEAP, HEAP, 4);
         pool = rig.startAll().indexers.get("indexer-1").heap();
-        rig.create("shop", "{\"price\":{\"type\":\"long\"},\"fits\":{\"type\":\"keyword\"},\"about\":{\"type\":\"text\"}}");
+        rig.create(
+                "shop",
+                "{\"price\":{\"type\":\"long\"},\"fits\":{\"type\":\"keyword\"},\"about\":{\"type\":\"text\"}}");
     }
 
     @Test

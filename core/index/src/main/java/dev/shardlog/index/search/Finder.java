@@ -1,15 +1,19 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.SegmentCache;
+import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.Statistics;
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.lucene.index.Term;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the rounds of searches, and keeps what is worth remembering about segments. Any thread may call. */
@@ -32,13 +36,13 @@ public final class Finder {
     }
 
     public Statistics survey(List<View> partitions, Search search, Budget budget) throws IOException {
-        return TermCounter.of(segmentsOf(partitions), search, budget);
+        return TermCounter.of(segmentsOf(partitions, search), search, budget);
     }
 
     /** @param statistics null if these partitions are all there are, or the search needs none */
     public IndexerMessages.Parts search(
             List<View> partitions, Search search, @Nullable Statistics statistics, Budget budget) throws IOException {
-        List<SearchedSegment> segments = segmentsOf(partitions);
+        List<SearchedSegment> segments = segmentsOf(partitions, search);
         Scoring scoring = statistics == null
                 ? new Scoring(TermCounter.of(segments, search, budget), null)
                 : new Scoring(statistics, new TermCounter(segments, budget));
@@ -62,12 +66,27 @@ public final class Finder {
     }
 
     /** Largest first: good hits that are found early rule out more, and threads that share them end together. */
-    private List<SearchedSegment> segmentsOf(List<View> partitions) {
+    private List<SearchedSegment> segmentsOf(List<View> partitions, Search search) throws IOException {
         List<View.Leaf> leaves = new ArrayList<>();
         partitions.forEach(view -> leaves.addAll(view.leaves()));
         leaves.sort(Comparator.comparingInt(leaf -> -leaf.live().length()));
         List<SearchedSegment> segments = new ArrayList<>(leaves.size());
         leaves.forEach(leaf -> segments.add(new SearchedSegment(leaf, segments.size(), cache)));
+        for (SearchedSegment segment : segments) {
+            requireFields(segment, search);
+        }
         return segments;
+    }
+
+    private static void requireFields(SearchedSegment segment, Search search) throws IOException {
+        if (!segment.mayHave(Schema.SET_ASIDE)) {
+            return;
+        }
+        for (Search.Scope scope : search.scopes()) {
+            if (LiveCounts.frequency(segment, new Term(Schema.SET_ASIDE, scope.index())) > 0) {
+                throw Failure.retryable("[" + Names.nameOf(scope.index())
+                        + "] waits for memory: the indexes have too many fields for an indexer's heap");
+            }
+        }
     }
 }

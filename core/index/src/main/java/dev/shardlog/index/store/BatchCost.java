@@ -6,6 +6,8 @@ import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.index.sources.Row;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import org.apache.lucene.util.IOFunction;
 
 /** About how many Lucene fields a batch's documents have at most, and how much heap their values take while they are indexed. */
 final class BatchCost {
@@ -23,6 +25,7 @@ final class BatchCost {
 
     /** What is known of an index's documents without reading them. */
     private static final class Shape {
+        long fields;
         long fieldsLeft;
 
         /** The most Lucene fields that one value goes to, and the most of them that cut it into words. */
@@ -60,11 +63,26 @@ final class BatchCost {
         this.mostHeapBytes = mostHeapBytes;
     }
 
+    private Shape shapeOf(Mapping mapping) {
+        return byIndex.computeIfAbsent(mapping.index(), first -> new Shape(mapping));
+    }
+
+    private static long sourceBytesOf(Row row) {
+        return (long) row.bytes().length + row.textBytes();
+    }
+
+    /** By how many {@link #add} would raise {@link #fields}. */
+    long moreFields(Mapping mapping, Row row) {
+        Shape shape = shapeOf(mapping);
+        return Math.min(sourceBytesOf(row) * shape.ways / LEAST_SOURCE_BYTES, shape.fieldsLeft);
+    }
+
     void add(Mapping mapping, Row row) {
-        Shape shape = byIndex.computeIfAbsent(mapping.index(), first -> new Shape(mapping));
-        long sourceBytes = (long) row.bytes().length + row.textBytes();
-        long more = Math.min(sourceBytes * shape.ways / LEAST_SOURCE_BYTES, shape.fieldsLeft);
+        Shape shape = shapeOf(mapping);
+        long sourceBytes = sourceBytesOf(row);
+        long more = moreFields(mapping, row);
         shape.fieldsLeft -= more;
+        shape.fields += more;
         fields += more;
         heapBytes +=
                 sourceBytes * shape.ways * HEAP_OF_VALUES + (long) row.textBytes() * shape.analysers * HEAP_OF_TEXT;
@@ -78,7 +96,9 @@ final class BatchCost {
         return fields;
     }
 
-    long heapBytes() {
-        return heapBytes;
+    SegmentJob job(IOFunction<Set<String>, StoredSegment> buildWithout) {
+        Map<String, Long> fieldsByIndex = new HashMap<>();
+        byIndex.forEach((index, shape) -> fieldsByIndex.put(index, shape.fields));
+        return new SegmentJob(fields, heapBytes, fieldsByIndex, buildWithout);
     }
 }

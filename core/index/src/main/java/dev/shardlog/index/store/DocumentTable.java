@@ -253,7 +253,7 @@ final class DocumentTable implements Documents {
             waiting.unseen = false;
             long builtAt = segment.stored.positions().getOrDefault(waiting.shard, 0L);
             pending.showUpTo(waiting, Math.clamp(builtAt, offered.seqNo() + 1, waiting.row.seqNo()));
-        } else if (old != null) {
+        } else if (old != null && (old.isSetAside() || !here.isSetAside())) {
             row = old.row();
             edits = editsToShow(here, row);
         } else {

@@ -72,6 +72,7 @@ public final class IndexStore {
     private volatile Tally tally;
     private volatile long[] searchable;
     private volatile List<StoredSegment> segments = List.of();
+    private volatile Set<String> setAside = Set.of();
     private volatile long batchBytes;
     private volatile boolean compact;
     private volatile boolean droppedSinceCheckpoint;
@@ -293,6 +294,9 @@ public final class IndexStore {
             documents += table.count(shard);
         }
         searchable = whole;
+        if (!setAside.equals(shown.setAside())) {
+            setAside = Set.copyOf(shown.setAside());
+        }
         tally = new Tally(
                 applied.clone(),
                 documents,
@@ -395,6 +399,16 @@ public final class IndexStore {
                         || planner.isCrowded()
                 ? null
                 : relief();
+    }
+
+    /** The indexes that have documents {@linkplain Schema#SET_ASIDE set aside}, and so cannot be searched. Any thread may call. */
+    public Set<String> setAside() {
+        return setAside;
+    }
+
+    /** Indexes some of those documents with their fields. Null if none would do with so many. */
+    public @Nullable SegmentJob bringBack(long mostFields) throws IOException {
+        return planner.isCrowded() ? null : planner.bringBack(mostFields, batchBytes(), byShard(searchable));
     }
 
     private @Nullable SegmentJob relief() throws IOException {

@@ -68,8 +68,19 @@ final class Inverter implements DocumentWalker.Sink, Closeable {
 
     /** @param mapping null if the index has been deleted, so that no search will ask for its fields */
     void add(Row row, byte[] text, @Nullable Mapping mapping) throws IOException {
-        String scope = row.scope();
         fields.clear();
+        write(row, text, mapping);
+    }
+
+    /** See {@link Schema#SET_ASIDE}. */
+    void setAside(Row row, byte[] text) throws IOException {
+        fields.clear();
+        fields.add(new StringField(Schema.SET_ASIDE, row.scope(), Store.NO));
+        write(row, text, null);
+    }
+
+    private void write(Row row, byte[] text, @Nullable Mapping mapping) throws IOException {
+        String scope = row.scope();
         fields.add(new StringField(Schema.KEY, new BytesRef(row.key().bytes()), Store.NO));
         fields.add(new StringField(Schema.INDEX, scope, Store.NO));
         fields.add(new StringField(Schema.SHARD, Schema.shardTerm(row.shard()).bytes(), Store.NO));

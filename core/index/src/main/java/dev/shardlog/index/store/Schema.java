@@ -13,6 +13,9 @@ public final class Schema {
     /** A column of the hashes that order tied hits. */
     public static final String TIE = "_tie";
 
+    /** The index of a document that is <b>set aside</b>: it has none of its own fields, since the heap had no room for them. */
+    public static final String SET_ASIDE = "_set_aside";
+
     static final String SHARD = "_shard";
 
     private Schema() {}

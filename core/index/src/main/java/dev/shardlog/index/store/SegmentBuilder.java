@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
@@ -31,8 +32,11 @@ final class SegmentBuilder {
     /** Up to here, saving file descriptors is worth one more copy. */
     private static final double COMPOUND_MIB = 16;
 
-    /** @param mapping null if its index has been deleted */
-    record Input(Row row, byte[] text, @Nullable Mapping mapping) {}
+    /**
+     * @param mapping null if its index has been deleted
+     * @param setAside whether it has been, and stays so
+     */
+    record Input(Row row, byte[] text, @Nullable Mapping mapping, boolean setAside) {}
 
     /** A segment to merge, with its columns and its rows at the same instant. */
     record Part(StoredSegment segment, View.Leaf leaf, ChangedRows.Frozen changed) {}
@@ -46,7 +50,9 @@ final class SegmentBuilder {
         this.columns = columns;
     }
 
-    StoredSegment invert(String id, List<Input> inputs, Map<Integer, Long> positions) throws IOException {
+    /** @param aside the indexes whose documents are {@linkplain Schema#SET_ASIDE set aside} */
+    StoredSegment invert(String id, List<Input> inputs, Set<String> aside, Map<Integer, Long> positions)
+            throws IOException {
         long bytes = inputs.stream()
                 .mapToLong(input -> (long) input.row().bytes().length + input.text().length)
                 .sum();
@@ -58,7 +64,12 @@ final class SegmentBuilder {
         return write(id, inputs.size(), dictionary, positions, (index, sources) -> {
             try (Inverter inverter = new Inverter()) {
                 for (Input input : inputs) {
-                    inverter.add(input.row(), input.text(), input.mapping());
+                    if (input.setAside()
+                            || (!aside.isEmpty() && aside.contains(input.row().scope()))) {
+                        inverter.setAside(input.row(), input.text());
+                    } else {
+                        inverter.add(input.row(), input.text(), input.mapping());
+                    }
                 }
                 index.addIndexes(SlowCodecReaderWrapper.wrap(inverter.finish()));
             }

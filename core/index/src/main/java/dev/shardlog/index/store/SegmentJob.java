@@ -2,7 +2,12 @@ package dev.shardlog.index.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOSupplier;
 
 /**
@@ -11,9 +16,32 @@ import org.apache.lucene.util.IOSupplier;
  *
  * @param fields about how many Lucene fields it will have in memory
  * @param heapBytes about the most that the words and values which it indexes take meanwhile
- * @param build gives the caller one reference to the segment
+ * @param fieldsByIndex the parts of {@code fields} that it can do {@link #without}
  */
-public record SegmentJob(long fields, long heapBytes, IOSupplier<StoredSegment> build) {
+public record SegmentJob(
+        long fields,
+        long heapBytes,
+        Map<String, Long> fieldsByIndex,
+        IOFunction<Set<String>, StoredSegment> buildWithout) {
+    /** Gives the caller one reference to the segment. */
+    public IOSupplier<StoredSegment> build() {
+        return () -> buildWithout.apply(Set.of());
+    }
+
+    /** The same, with the documents of these indexes {@linkplain Schema#SET_ASIDE set aside}. */
+    public SegmentJob without(Set<String> indexes) {
+        Map<String, Long> kept = new HashMap<>(fieldsByIndex);
+        kept.keySet().removeAll(indexes);
+        long freed = indexes.stream()
+                .mapToLong(index -> fieldsByIndex.getOrDefault(index, 0L))
+                .sum();
+        return new SegmentJob(fields - freed, heapBytes, kept, more -> {
+            Set<String> all = new HashSet<>(indexes);
+            all.addAll(more);
+            return buildWithout.apply(all);
+        });
+    }
+
     /** Runs them on all cores, if their fields fit the heap together. */
     static List<StoredSegment> runAll(List<SegmentJob> jobs, long mostFields) throws IOException {
         boolean together = jobs.stream().mapToLong(SegmentJob::fields).sum() <= mostFields;
@@ -28,7 +56,7 @@ public record SegmentJob(long fields, long heapBytes, IOSupplier<StoredSegment> 
 
     private StoredSegment run() {
         try {
-            return build.get();
+            return build().get();
         } catch (IOException failed) {
             throw new UncheckedIOException(failed);
         }

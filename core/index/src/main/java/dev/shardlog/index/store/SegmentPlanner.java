@@ -1,5 +1,7 @@
 package dev.shardlog.index.store;
 
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.sources.Row;
@@ -13,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the jobs that build segments, and remembers each until its result is installed. It is for the table's thread. */
@@ -25,8 +28,8 @@ final class SegmentPlanner {
 
     private record Merge(List<TableSegment> inputs, long bytes, boolean reclaims) {}
 
-    /** A changed row to index again. */
-    private record Changed(int doc, Row row, @Nullable Mapping mapping) {}
+    /** A document to index again. */
+    private record Again(int doc, Row row, @Nullable Mapping mapping, boolean setAside) {}
 
     private final SharedFiles files;
     private final SegmentBuilder builder;
@@ -40,6 +43,7 @@ final class SegmentPlanner {
     private final Map<String, Merge> merges = new HashMap<>();
 
     private final Set<String> reliefs = new HashSet<>();
+    private @Nullable String bringingBack;
 
     SegmentPlanner(
             SharedFiles files,
@@ -70,7 +74,7 @@ final class SegmentPlanner {
             }
             if (!next.frozen) {
                 pending.freeze(next);
-                inputs.add(new SegmentBuilder.Input(next.row, next.text, mappingOf(next.row, cost)));
+                inputs.add(new SegmentBuilder.Input(next.row, next.text, mappingOf(next.row, cost), false));
                 bytes += next.bytes();
             }
         }
@@ -78,7 +82,7 @@ final class SegmentPlanner {
             return null;
         }
         String id = files.newId();
-        return new SegmentJob(cost.fields(), cost.heapBytes(), () -> builder.invert(id, inputs, applied));
+        return cost.job(aside -> builder.invert(id, inputs, aside, applied));
     }
 
     private @Nullable Mapping mappingOf(Row row, BatchCost cost) {
@@ -150,7 +154,7 @@ final class SegmentPlanner {
         }
         parts.sort(Comparator.comparingInt(part -> -part.leaf().liveCount()));
         return new SegmentJob(
-                inputs.stream().mapToLong(input -> input.stored.fields()).sum(), 0, () -> {
+                inputs.stream().mapToLong(input -> input.stored.fields()).sum(), 0, Map.of(), none -> {
                     try (view) {
                         return builder.merge(id, parts, searchable);
                     }
@@ -170,12 +174,13 @@ final class SegmentPlanner {
         if (fullest == null || fullest.changed.bytes() == 0) {
             return null;
         }
-        List<Changed> chosen = new ArrayList<>();
+        List<Again> chosen = new ArrayList<>();
         BatchCost cost = new BatchCost(mostFields, mostHeapBytes);
         long[] bytes = new long[1];
         for (int from = fullest.relieved; chosen.isEmpty(); from = 0) {
             fullest.changed.freeze().forEach(from, (doc, row) -> {
-                chosen.add(new Changed(doc, row, mappingOf(row, cost)));
+                boolean aside = fullest.stored.isSetAside(doc);
+                chosen.add(new Again(doc, row, aside ? null : mappingOf(row, cost), aside));
                 bytes[0] += row.bytes().length + row.textBytes();
                 return bytes[0] < mostBytes && !cost.isFull();
             });
@@ -183,18 +188,49 @@ final class SegmentPlanner {
         fullest.relieved = chosen.getLast().doc() + 1;
         String id = files.newId();
         reliefs.add(id);
-        StoredSegment stored = fullest.stored.retain();
-        return new SegmentJob(
-                cost.fields(), cost.heapBytes(), () -> builder.invert(id, withTexts(chosen, stored), searchable));
+        return indexAgain(id, fullest, chosen, cost, searchable);
     }
 
-    private static List<SegmentBuilder.Input> withTexts(List<Changed> chosen, StoredSegment stored) throws IOException {
+    /** Indexes some of one segment's documents that are set aside, with at most so many fields. Null if none fits, or such a job runs. */
+    @Nullable
+    SegmentJob bringBack(long roomForFields, long mostHeapBytes, Map<Integer, Long> searchable) throws IOException {
+        for (TableSegment segment : bringingBack == null ? shown.segments() : List.<TableSegment>of()) {
+            BatchCost cost = new BatchCost(mostFields, mostHeapBytes);
+            List<Again> chosen = new ArrayList<>();
+            for (String scope : shown.setAside()) {
+                Mapping mapping = table.mappingOf(scope);
+                DocIdSetIterator docs = segment.stored.setAsideOf(scope);
+                for (int doc = docs.nextDoc(); doc != NO_MORE_DOCS && !cost.isFull(); doc = docs.nextDoc()) {
+                    if (segment.live.get(doc)) {
+                        Row row = segment.rowOf(doc);
+                        if (mapping != null && cost.fields() + cost.moreFields(mapping, row) > roomForFields) {
+                            break;
+                        }
+                        chosen.add(new Again(doc, row, mappingOf(row, cost), false));
+                    }
+                }
+            }
+            if (!chosen.isEmpty()) {
+                bringingBack = files.newId();
+                return indexAgain(bringingBack, segment, chosen, cost, searchable);
+            }
+        }
+        return null;
+    }
+
+    private SegmentJob indexAgain(
+            String id, TableSegment from, List<Again> chosen, BatchCost cost, Map<Integer, Long> searchable) {
+        StoredSegment stored = from.stored.retain();
+        return cost.job(aside -> builder.invert(id, withTexts(chosen, stored), aside, searchable));
+    }
+
+    private static List<SegmentBuilder.Input> withTexts(List<Again> chosen, StoredSegment stored) throws IOException {
         try {
             SourceFile.Reader reader = stored.sources().newReader();
             List<SegmentBuilder.Input> inputs = new ArrayList<>();
-            for (Changed each : chosen) {
+            for (Again each : chosen) {
                 inputs.add(new SegmentBuilder.Input(
-                        each.row(), reader.entry(each.doc()).text(each.row()), each.mapping()));
+                        each.row(), reader.entry(each.doc()).text(each.row()), each.mapping(), each.setAside()));
             }
             return inputs;
         } finally {
@@ -204,6 +240,7 @@ final class SegmentPlanner {
 
     void noteInstalled(String id) {
         reliefs.remove(id);
+        bringingBack = id.equals(bringingBack) ? null : bringingBack;
         Merge merge = merges.remove(id);
         if (merge != null) {
             merge.inputs().forEach(input -> input.merging = false);

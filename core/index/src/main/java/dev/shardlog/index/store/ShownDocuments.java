@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the next view will show: the segments, in which a key is live at most once, with their rows and columns kept in step. */
@@ -21,6 +24,9 @@ final class ShownDocuments {
 
     /** Largest first, since most keys are there. */
     private final List<TableSegment> segments = new ArrayList<>();
+
+    /** By scope, how many live documents are {@linkplain Schema#SET_ASIDE set aside}. */
+    private final Map<String, Long> setAside = new TreeMap<>();
 
     private long liveCount;
     private long changedBytes;
@@ -110,6 +116,7 @@ final class ShownDocuments {
         liveCount++;
         unpublished = true;
         columns.revive(segment.stored.columns(), doc);
+        countSetAside(segment, doc, 1);
     }
 
     void kill(TableSegment segment, int doc) throws IOException {
@@ -118,9 +125,22 @@ final class ShownDocuments {
         liveCount--;
         unpublished = true;
         columns.kill(segment.stored.columns(), doc);
+        countSetAside(segment, doc, -1);
         if (segment.changed.get(doc) != null) {
             setRow(segment, doc, null);
         }
+    }
+
+    private void countSetAside(TableSegment segment, int doc, long more) throws IOException {
+        if (segment.stored.isSetAside(doc)) {
+            setAside.merge(
+                    segment.rowOf(doc).scope(), more, (before, added) -> before + added == 0 ? null : before + added);
+        }
+    }
+
+    /** The scopes of the live documents that are set aside. */
+    Set<String> setAside() {
+        return setAside.keySet();
     }
 
     /**
@@ -133,7 +153,7 @@ final class ShownDocuments {
         if (changedBytes > mostChangedBytes || !hasRoomInColumns()) {
             return null;
         }
-        return mapping == null
+        return mapping == null || place.isSetAside()
                 ? List.of()
                 : columnChanges.prepare(place.segment().stored.columns(), place.doc(), mapping, place.row(), row);
     }

@@ -15,11 +15,15 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.ConjunctionUtils;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Documents that were indexed together: a Lucene index of one segment with no deletions, and a {@link SourceFile}. It never
@@ -35,6 +39,10 @@ public final class StoredSegment {
     private final SourceFile sources;
     private final long bytes;
     private final int fields;
+
+    /** Null if no document is. */
+    private final @Nullable FixedBitSet setAside;
+
     private final ChangedRows changed;
     private final SegmentColumns columns;
 
@@ -47,9 +55,32 @@ public final class StoredSegment {
         this.sources = sources;
         this.bytes = files.stream().mapToLong(IndexFiles.Identity::length).sum();
         this.fields = reader.getFieldInfos().size();
+        this.setAside = setAsideIn(reader);
         ChangedRows rows = new ChangedRows(sources.documents());
         this.changed = rows;
         this.columns = all.prepare(reader, () -> new Shown(sources, rows.freeze()));
+    }
+
+    private static @Nullable FixedBitSet setAsideIn(CodecReader reader) throws IOException {
+        Terms indexes = reader.terms(Schema.SET_ASIDE);
+        if (indexes == null) {
+            return null;
+        }
+        FixedBitSet docs = new FixedBitSet(reader.maxDoc());
+        for (TermsEnum each = indexes.iterator(); each.next() != null; ) {
+            docs.or(each.postings(null, PostingsEnum.NONE));
+        }
+        return docs;
+    }
+
+    /** See {@link Schema#SET_ASIDE}. */
+    boolean isSetAside(int doc) {
+        return setAside != null && setAside.get(doc);
+    }
+
+    /** Live or not. */
+    DocIdSetIterator setAsideOf(String scope) throws IOException {
+        return documentsWith(new Term(Schema.SET_ASIDE, scope));
     }
 
     /** Its documents as one view shows them. */

@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** A segment as part of a {@link DocumentTable}: which of its documents are live there, and which of those have changed. */
 final class TableSegment {
     /** A live document, and its row as views show it. */
-    record Place(TableSegment segment, int doc, Row row) {}
+    record Place(TableSegment segment, int doc, Row row) {
+        boolean isSetAside() {
+            return segment.stored.isSetAside(doc);
+        }
+    }
 
     final StoredSegment stored;
     final FixedBitSet live;

@@ -2,7 +2,6 @@ package dev.shardlog.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.testkit.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.document.Field;

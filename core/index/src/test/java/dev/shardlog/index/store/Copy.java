@@ -34,7 +34,6 @@ final class Copy {
     /** The budget that it next opens with. */
     long changedBytes;
 
-
     private final History history;
     private final Random random;
     private List<Notes> notes;
