@@ -54,6 +54,11 @@ final class FieldMemory {
                 || fieldsInSegments() * BYTES_IN_SEGMENT > segmentBytes + mostFieldsInMerge() * BYTES_IN_SEGMENT;
     }
 
+    /** Whether they take enough to squeeze the heap's other users. */
+    boolean isLarge() {
+        return bytesInSegments() > segmentBytes / 4;
+    }
+
     boolean hasSetAside() {
         return shares.stream().anyMatch(share -> !share.store.setAside().isEmpty());
     }

@@ -62,8 +62,8 @@ public record IndexerTuning(
                 8 << 20,
                 SearchMemory.shareOf(heapBytes),
                 heapBytes * 7 / 10,
-                heapBytes / 3,
-                heapBytes / 4 * 3);
+                heapBytes * 3 / 10,
+                heapBytes / 3 * 2);
     }
 
     /** Whether replaying from some positions to these tails takes longer than copying what the writes have changed. */

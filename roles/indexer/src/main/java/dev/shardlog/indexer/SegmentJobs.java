@@ -33,6 +33,8 @@ final class SegmentJobs {
     /** How often to look for room for the documents that are set aside. */
     private static final Duration ASIDE_RETRY = Duration.ofSeconds(1);
 
+    private static final Duration COMPACTION_PERIOD = Duration.ofSeconds(3);
+
     /** About a quarter of a second's work. */
     private static final long BYTES_PER_LANE = 2 << 20;
 
@@ -80,6 +82,12 @@ final class SegmentJobs {
             }
             return new Refresh(jobs.stream().map(job -> job.without(aside)).toList(), more);
         }
+    }
+
+    private enum Compacting {
+        NONE,
+        WORTHWHILE,
+        ANY
     }
 
     private record Due(SegmentJob job, boolean inverts) {}
@@ -275,13 +283,10 @@ final class SegmentJobs {
         }
         planning = true;
         int most = idleMergeLanes.size();
-        // Looking for a compaction reads every field, which is too slow to do after each refresh for good.
-        boolean shortOfMemory = around.fields().isShort()
-                || (around.fields().hasSetAside() && around.loop().hasElapsed(compactedNs, ASIDE_RETRY));
-        compactedNs = shortOfMemory ? around.loop().nowNs() : compactedNs;
+        Compacting compacting = compacting();
         long largest = mergeBytes;
         boolean early = relieves;
-        replica.onApplyLane(() -> applier.whole(() -> dueMerges(most, shortOfMemory, largest, early)), jobs -> {
+        replica.onApplyLane(() -> applier.whole(() -> dueMerges(most, compacting, largest, early)), jobs -> {
             planning = false;
             for (Due next : jobs) {
                 Worker lane = idleMergeLanes.pop();
@@ -294,11 +299,24 @@ final class SegmentJobs {
         });
     }
 
+    /** Looking for a compaction reads every field, so unless a batch waits, it is done only now and then. */
+    private Compacting compacting() {
+        FieldMemory all = around.fields();
+        if (all.isShort()) {
+            return Compacting.ANY;
+        }
+        if (!around.loop().hasElapsed(compactedNs, COMPACTION_PERIOD)) {
+            return Compacting.NONE;
+        }
+        compactedNs = around.loop().nowNs();
+        return all.hasSetAside() ? Compacting.ANY : all.isLarge() ? Compacting.WORTHWHILE : Compacting.NONE;
+    }
+
     /** On the apply lane. A copy always does what its memory or its disk cannot wait for. */
-    private List<Due> dueMerges(int most, boolean shortOfMemory, long largest, boolean early) throws IOException {
+    private List<Due> dueMerges(int most, Compacting compacting, long largest, boolean early) throws IOException {
         List<Due> jobs = new ArrayList<>();
         while (jobs.size() < most) {
-            SegmentJob job = shortOfMemory ? store.nextCompaction() : null;
+            SegmentJob job = compacting == Compacting.NONE ? null : store.nextCompaction(compacting == Compacting.ANY);
             job = job == null ? store.nextMerge(largest) : job;
             boolean inverting = job == null && (early || store.isOverdueForRelief());
             job = inverting ? store.nextRelief() : job;

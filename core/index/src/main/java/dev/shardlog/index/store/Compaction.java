@@ -15,8 +15,9 @@ import org.apache.lucene.index.FieldInfo;
  *
  * @param segments empty if no merge would free any
  * @param freed how many copies go
+ * @param written how many stay
  */
-record Compaction(List<TableSegment> segments, long freed) {
+record Compaction(List<TableSegment> segments, long freed, long written) {
     /** @param live the numbers of the fields that a merge would keep */
     private record Candidate(TableSegment segment, BitSet live) {}
 
@@ -33,7 +34,7 @@ record Compaction(List<TableSegment> segments, long freed) {
         }
         all.removeIf(candidate -> candidate.live().cardinality() > mostFields);
         all.sort(Comparator.comparingLong(candidate -> candidate.segment().liveBytes()));
-        Compaction best = new Compaction(List.of(), 0);
+        Compaction best = new Compaction(List.of(), 0, 0);
         for (Candidate first : all) {
             Compaction next = around(first, all, mostFields);
             best = next.freed > best.freed ? next : best;
@@ -59,6 +60,6 @@ record Compaction(List<TableSegment> segments, long freed) {
                 fields += other.segment().stored.fields();
             }
         }
-        return new Compaction(chosen, fields - union.cardinality());
+        return new Compaction(chosen, fields - union.cardinality(), union.cardinality());
     }
 }

@@ -364,14 +364,18 @@ public final class IndexStore {
         return job != null || mostBytes == 0 ? job : merge(planner.dueMerge(mostBytes, budget), false);
     }
 
-    /** A merge that frees the memory of fields. Null if there is none, or another merge is running. */
-    public @Nullable SegmentJob nextCompaction() throws IOException {
+    /**
+     * A merge that frees the memory of fields. Null if there is none, or another merge is running.
+     *
+     * @param urgent whether to take one that frees few for its cost
+     */
+    public @Nullable SegmentJob nextCompaction(boolean urgent) throws IOException {
         if (compact || planner.isMerging()) {
             return null;
         }
-        SegmentJob job = merge(planner.dueCompaction(), false);
-        compact = job == null;
-        return job;
+        Compaction best = planner.bestCompaction();
+        compact = best.segments().isEmpty();
+        return urgent || best.freed() >= best.written() / 2 ? merge(best.segments(), false) : null;
     }
 
     /** Whether {@link #nextCompaction} has found nothing to merge among the present segments. Any thread may call. */

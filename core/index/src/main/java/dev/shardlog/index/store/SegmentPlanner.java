@@ -120,11 +120,9 @@ final class SegmentPlanner {
         return loaded <= mostBytes || isMerging() ? List.of() : rules.chooseToUnload(shown.segments());
     }
 
-    /** Empty if no merge would free the memory of any field. */
-    List<TableSegment> dueCompaction() throws IOException {
+    Compaction bestCompaction() throws IOException {
         return Compaction.best(
-                        shown.segments().stream().filter(TableSegment::isFree).toList(), mostFields)
-                .segments();
+                shown.segments().stream().filter(TableSegment::isFree).toList(), mostFields);
     }
 
     boolean isMerging() {
