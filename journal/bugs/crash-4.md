@@ -1,22 +1,31 @@
 # crash-4: ordinary changes filled an indexer's heap
 
-**Open in part.** All nine cases pass, but the budgets still overlap.
+**Fixed.**
 
 **Found by** the testers of stress, review and records, which are models.
 
 | What filled the heap | Fix |
 |---|---|
 | Changing columns, their new terms, and the old values that a merge's view holds | They count toward the budget of changed rows. Without room, a change indexes its document again |
-| A batch's words | `BatchCost` estimates them by the analysers of the mapping, and a refresh ends at a sixth of the heap |
-| Multi-fields | `BatchCost` counts them |
-| A join, which restored all its parents' changed rows | It indexes them again as it opens |
+| One write that loads many columns | Room is checked before each, and before any value changes |
+| A batch's words, and multi-fields | `BatchCost` estimates them, and a refresh ends when they are too many |
+| A join, or a checkpoint of a larger heap | `RestoredRows` indexes again what does not fit. Parents and their child share one budget |
 | A full disk | The scrubber's timer kept each closed replica for minutes. It lets go |
+| Budgets that added up to two heaps, and the gateway's to another | Each keeps its limit, and all share a `HeapPool` of two thirds of the heap. Caches shrink, requests get 429, applying waits, and changes make way for fields |
 
-**Wrong guess.** Having writes wait until a merge frees the columns. The next few writes load them again, so a large catalog would stall. Indexing again needs no merge.
+No wait is for memory that only the waiter could free: every user has a floor, merges wait for nothing, and a refresh that does not fit runs alone.
 
-**Tests.** `StoreMemoryTest`, and six more seeds of `StoreModelTest`. The scrubber has no test but the case with the full disk.
+**Wrong guesses.** Having writes wait until a merge frees the columns: the next few load them again, so a large catalog would stall. A pool of three quarters: the serial collector's old generation is two thirds,
+and it took a third of the node's time. Compacting fields only when a batch is refused: 60,000 fields then stayed at 166,000 copies, and squeezed all else.
 
-**Cost.** Past the budget a change costs what new text does, and shows within about a second. A backlog on a small heap makes smaller segments. Not measured.
+**Tests.** `IndexerMemoryTest` replaces the test that added up the limits, which still overlap by design; it adds up what is held under every kind of load. `StoreMemoryTest`, and six more seeds of `StoreModelTest`.
+The scrubber has no test but the case with the full disk.
 
-**Left.** The budgets add up to about two heaps: `FieldMemoryTest.anIndexersBudgetsAddUpToLessThanItsHeap` is expected to fail. Scaling them down was not tried, since it would stall clusters that work today (hang-14); they need one pool.
-Opening a checkpoint loads its columns whatever the budget, and one write may load many at once. Parents and their child each have a full share while it is built. A merge's own copies of columns are not counted.
+**On real processes.** One indexer took changes of every price and keyword, a backlog of dense text, wide indexes, large pages, facets and large bulks at once. Before, it ran out of heap at 512 MB.
+MIXED
+
+**Cost.** Changes have 30% of the heap in place of a third, and less beside many fields; past that, one costs what new text does. On a busy indexer with a small heap, large requests get 429 sooner.
+Pages of the log are half as large. Speed was not measured.
+
+**Left.** The pool goes by estimates, and the last third of the heap is for what it does not count: a merge's copy of one column, terms' indexes, snapshots in transit and idle connections.
+One bulk always fits, and one document of 90,000 fields is indexed whatever the pool has, so on a small heap those at once could still be too much.

@@ -1,13 +1,18 @@
-# hang-14: too many fields stop a partition's indexing
+# hang-14: too many fields stopped a partition's indexing
 
-**Open, and not tried.**
+**Fixed for the fields.** The disks and the brokers' load in a long backlog have no test, and were not run again.
 
 **Found by** the tester of records, a model, in `journal/field-memory.md` and `journal/search-tier-under-load.md`.
 
-**How it shows.** A batch whose fields do not fit waits for memory, and every index of its partition waits behind it. Health says so, gets go on, and nothing is lost. Deleting the index does not help; a larger heap does.
+**How it showed.** A batch whose fields did not fit waited for memory, and every index of its partition waited behind it. Deleting the index did not help.
 
-**Cause.** `SegmentJobs` holds one refresh until `FieldMemory` has room, and never plans it again, so the batch keeps the deleted index's documents. A shard is searchable only up to its first pending write, whatever its index.
+**Cause.** `SegmentJobs` held one refresh until `FieldMemory` had room. A shard is searchable only up to its first pending write, and once pending documents had filled their memory, no drop was applied either.
 
-**What it needs.** A refused batch must be given up and planned again without the widest index, and positions must be searchable for each index. Counting multi-fields (crash-4) brings this wait in place of a crash.
+**Fix.** After 3 s, or at once if no merge can help, the batch sets aside its widest indexes: their documents go into the segment with a mark and no fields. A copy refuses to search an index with such a live document,
+and indexes them again when there is room. A little room is kept, of which a batch may take an eighth, so a narrower one always fits.
 
-**Test.** `FieldMemoryTest.deletingTheIndexesWhoseFieldsDoNotFitLetsTheOthersGoOn`, which is expected to fail. The disks and the brokers' load in a backlog have no test, and were not run again.
+**Wrong guess.** Planning the batch again without the widest index, with positions that are searchable for each index. That index's documents would still have filled the pending memory, and stopped the log.
+
+**Tests.** `FieldMemoryTest.deletingTheIndexesWhoseFieldsDoNotFitLetsTheOthersGoOn` and `otherIndexesGoOnAndTheWideOneReturnsOnceThereIsRoom`.
+
+**Cost.** Searches of an index that does not fit get 503, where they got ever older answers. Segments may have the new field `_set_aside`. Speed was not measured.

@@ -1,6 +1,6 @@
 # loss-15: the upgrade from 0.2.0 undid conditional writes that had got 200
 
-**Fixed for what the old files cover, and open for the rest.**
+**Fixed as far as the files and the log can tell. No fix is possible for the rest.**
 
 **Found by** the tester of the operator's tools, a model. 0.2.0 wrongly rejected one write to a product, and then answered ten updates with `if_seq_no`. After the upgrade all ten were gone, while green.
 
@@ -14,6 +14,10 @@
 
 **Wrong guess.** That an indexer's files cover its log when it stops. A new tester ran the first script again, and it still failed: 0.2.0 commits its files every 75 s, and not at a stop.
 
-**Left.** Whatever the files do not cover has to be replayed, and the log does not say which writes 0.2.0 skipped. One failed condition looks the same whether its sender got 200 or 409, so no rule is right for both.
-A later condition can show that an earlier one had held, but using that needs a look ahead in the log, and was not built. The changelog has users stop writing 90 s before they stop 0.2.0; with a wait of 70 s the script passed once.
-`UpgradeTest.norIsOneThatTheOldFilesDoNotCover` is expected to fail.
+**What the files do not cover** has to be replayed. A write of 0.2.0 whose condition fails is now kept as a note (`Doubts`). If a later `if_seq_no` of 0.2.0 names its position, some client had seen it applied,
+so it is applied then, and the rest of the chain holds by itself. That needs no look ahead, and is the same on every replica. Tests: `norIsOneThatTheOldFilesDoNotCover` and `aChainOfSalesComesBackWholeAndOnlyFromTheOldRelease`.
+It costs one note for each such conflict, for good. A client that guessed such a position, and got 409, is taken for a witness. A cluster that 0.3.0 has upgraded keeps its result, unless it has to rebuild from 0.2.0's log.
+
+**Left, and why no fix is possible.** Take the log: upsert, upsert, update with `if_seq_no=0`. If 0.2.0 skipped the second write, the update got 200; if not, it got 409. Which it was depended on a random seed in its parser,
+and it stored the outcome nowhere but in its files. The two histories leave the same bytes, and need opposite results. The replay takes the usual one, 409. `norIsOneThatNoLaterConditionNames` is expected to fail.
+Stopping writes 90 s before 0.2.0 stops avoids it, since the files then cover the log.

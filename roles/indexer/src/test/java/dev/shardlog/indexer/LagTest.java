@@ -16,6 +16,7 @@ class LagTest implements LogSource {
     private final Lag lag = new Lag(world.start("indexer"), this, List.of(0));
     private long tail = 20_000;
     private long searchable;
+    private boolean confirmed = true;
 
     @Override
     public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
@@ -24,7 +25,7 @@ class LagTest implements LogSource {
 
     @Override
     public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
-        return completedFuture(Map.of(0, tail));
+        return completedFuture(confirmed ? Map.of(0, tail) : Map.of());
     }
 
     private void step(int writesPerMilli) {
@@ -48,6 +49,28 @@ class LagTest implements LogSource {
 
         assertThat(lag.isLagging()).isFalse();
         assertThat(tail - searchable).isLessThan(1500);
+    }
+
+    @Test
+    void aReplicaThatWakesRefusesOnlyUntilItHasReachedAConfirmedTail() {
+        step(1000);
+        step(1000);
+        confirmed = false;
+        for (int steps = 0; steps < 100; steps++) {
+            step(1000);
+            assertThat(lag.hasSlept()).as("without a pause").isFalse();
+        }
+
+        world.runFor(Duration.ofSeconds(4));
+        for (int steps = 0; steps < 100; steps++) {
+            step(1000);
+            assertThat(lag.hasSlept()).isTrue();
+        }
+
+        confirmed = true;
+        step(1000);
+        step(1000);
+        assertThat(lag.hasSlept()).isFalse();
     }
 
     @Test

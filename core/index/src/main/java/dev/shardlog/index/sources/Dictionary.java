@@ -1,5 +1,7 @@
 package dev.shardlog.index.sources;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -9,7 +11,9 @@ import com.github.luben.zstd.ZstdDictTrainer;
 import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 
 /** What texts have in common, so that each compresses well by itself. Any thread may use it. */
@@ -21,8 +25,10 @@ public final class Dictionary {
     private static final int MOST_BYTES = 64 << 10;
     private static final int SAMPLE_BYTES_PER_BYTE = 16;
 
-    private static final ThreadLocal<ZstdDecompressCtx> WITH = ThreadLocal.withInitial(Dictionary::newDecompressor);
-    private static final ThreadLocal<ZstdDecompressCtx> WITHOUT = ThreadLocal.withInitial(Dictionary::newDecompressor);
+    /** Those that no thread is using. They are no thread's own, since idle lanes end, and no collection frees a context's native memory. */
+    private static final Deque<ZstdDecompressCtx> WITH = new ConcurrentLinkedDeque<>();
+
+    private static final Deque<ZstdDecompressCtx> WITHOUT = new ConcurrentLinkedDeque<>();
 
     private final byte[] bytes;
     private final @Nullable ZstdDictDecompress forReading;
@@ -47,6 +53,10 @@ public final class Dictionary {
 
     private static ZstdDecompressCtx newDecompressor() {
         return new ZstdDecompressCtx().setMagicless(true);
+    }
+
+    static int idleDecompressors() {
+        return WITH.size() + WITHOUT.size();
     }
 
     byte[] bytes() {
@@ -88,15 +98,20 @@ public final class Dictionary {
         if (length == 0) {
             return plain;
         }
-        ZstdDecompressCtx decompressor =
-                forReading == null ? WITHOUT.get() : WITH.get().loadDict(forReading);
+        Deque<ZstdDecompressCtx> idle = forReading == null ? WITHOUT : WITH;
+        ZstdDecompressCtx decompressor = requireNonNullElseGet(idle.poll(), Dictionary::newDecompressor);
         try {
+            if (forReading != null) {
+                decompressor.loadDict(forReading);
+            }
             if (decompressor.decompressByteArray(plain, 0, length, packed, from, to - from) != length) {
                 throw new IOException("a record is shorter than it says");
             }
         } catch (ZstdException damaged) {
             throw new IOException(
                     "a record cannot be decompressed: " + Zstd.getErrorName(damaged.getErrorCode()), damaged);
+        } finally {
+            idle.push(decompressor);
         }
         return plain;
     }
