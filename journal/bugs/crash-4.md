@@ -22,7 +22,6 @@ and it took a third of the node's time. Compacting fields only when a batch is r
 The scrubber has no test but the case with the full disk.
 
 **On real processes.** One indexer took changes of every price and keyword, a backlog of dense text, wide indexes, large pages, facets and large bulks at once. Before, it ran out of heap at 512 MB.
-MIXED
 
 **Cost.** Changes have 30% of the heap in place of a third, and less beside many fields; past that, one costs what new text does. On a busy indexer with a small heap, large requests get 429 sooner.
 Pages of the log are half as large. Speed was not measured.

@@ -4,7 +4,7 @@
 
 **Found by** the fixer of crash-4, a model, by reading. It was shown on a store alone, and not on real processes.
 
-**How it showed.** SYMPTOM
+**How it showed.** The new partition had a product as it was before its last change, which was gone for good.
 
 **Cause.** To make room, opening indexed changed rows again, and then installed every segment that had more to install. A merge's result so took documents whose changed rows were yet to be restored, and those rows went to dead documents.
 

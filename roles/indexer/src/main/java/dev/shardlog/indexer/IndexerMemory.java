@@ -27,16 +27,16 @@ final class IndexerMemory {
     /** What changes and fields may have together. Neither is soon freed, and the rest has room for the largest request. */
     private static final double LASTING = 0.45;
 
-    /** Caches and changes keep one part in this many of their budgets. */
+    /** Caches, changes and batches keep one part in this many. */
     private static final int PART_KEPT = 16;
 
-    private static final long LEAST_BATCH_BYTES = 4 << 20;
     private static final Duration WAIT_TO_REPORT = Duration.ofSeconds(10);
 
     private record Batch(Part part, long bytes, Runnable start) {}
 
     private final Loop loop;
     private final IndexerTuning tuning;
+    private final long leastBatchBytes;
     private final HeapPool pool;
     private final FieldMemory fields;
     private final RecentSources sources;
@@ -50,6 +50,7 @@ final class IndexerMemory {
     IndexerMemory(Loop loop, IndexerTuning tuning, FieldMemory fields, RecentSources sources) {
         this.loop = loop;
         this.tuning = tuning;
+        this.leastBatchBytes = Math.min(4 << 20, tuning.poolBytes() / PART_KEPT);
         this.pool = new HeapPool(tuning.poolBytes());
         this.fields = fields;
         this.sources = sources;
@@ -75,7 +76,7 @@ final class IndexerMemory {
         long wanted = parts.stream().mapToLong(part -> part.ownChangedBytes).sum();
         double room = Math.max((double) tuning.changedBytes() / PART_KEPT, LASTING * tuning.poolBytes() - fieldBytes);
         scale = Math.min(1, room / wanted);
-        long batchBytes = Math.max(LEAST_BATCH_BYTES, pool.freeBytes() / 2);
+        long batchBytes = Math.max(leastBatchBytes, pool.freeBytes() / 2);
         parts.forEach(part -> part.store.limit(part.mostChangedBytes(), batchBytes));
         while (!waiting.isEmpty() && mayStart(waiting.getFirst())) {
             Batch next = waiting.removeFirst();
@@ -87,7 +88,7 @@ final class IndexerMemory {
     private boolean mayStart(Batch batch) {
         return batch.bytes() <= pool.freeBytes()
                 || (parts.stream().allMatch(part -> part.batchBytes == 0)
-                        && (batch.bytes() <= 2 * LEAST_BATCH_BYTES
+                        && (batch.bytes() <= 2 * leastBatchBytes
                                 || parts.stream().allMatch(part -> part.changedRowBytes <= part.mostChangedBytes())));
     }
 

@@ -41,18 +41,17 @@ class IndexerMemoryTest {
                 .mapToObj(n -> "\"f" + n + "\":\"oak\"")
                 .collect(Collectors.joining(",", "{", "}"));
         String text = "{\"about\":\"" + "1 ".repeat(2000) + "\"}";
-        for (int round = 0; round < 20; round++) {
-            int first = round;
-            write(3, n -> Write.upsert("wide-" + (3 * first + n), "a", wide));
-            write(PRODUCTS / 20, n -> Write.set("shop", "id-" + (20 * n + first), "{\"price\":3}"));
-            write(60, n -> Write.upsert("shop", "text-" + first + "-" + n, text));
-            runUntilApplied();
-        }
+        write(60, n -> Write.upsert("wide-" + n, "a", wide));
+        runUntilApplied();
+        rig.slowLanes.put("indexer-1", "invert");
+        write(1200, n -> Write.upsert("shop", "text-" + n, text));
+        write(PRODUCTS, n -> Write.set("shop", "id-" + n, "{\"price\":3}"));
+        runUntilApplied();
 
         assertThat(mostHeld).as("the budgets together").isBetween(HEAP / 2, HEAP);
         rig.refresh("shop");
         assertThat(rig.count("shop", "{\"term\":{\"price\":3}}")).isEqualTo(PRODUCTS);
-        assertThat(rig.count("shop,wide-*", ALL)).isEqualTo(PRODUCTS + 20 * 63);
+        assertThat(rig.count("shop,wide-*", ALL)).isEqualTo(PRODUCTS + 1260);
         assertThat(problems()).isEmpty();
     }
 
