@@ -6,6 +6,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -26,6 +27,8 @@ import org.slf4j.LoggerFactory;
 final class HostedPartition {
     private static final Logger LOG = LoggerFactory.getLogger(HostedPartition.class);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+    private static final String OLD_FILES =
+            "an earlier release wrote its files, which may differ from another replica's";
 
     private final IndexerContext around;
     private final Partition partition;
@@ -40,6 +43,7 @@ final class HostedPartition {
     private String opening = "opening its files";
     private long rejections;
     private boolean held;
+    private boolean saving;
 
     /** Whether nothing is open, or opening, or closing. */
     private boolean idle = true;
@@ -158,11 +162,24 @@ final class HostedPartition {
             replica.tick();
         }
         if (replica != null && lineageOf(replica) == Lineage.FOLLOWS) {
-            reopen("an earlier release wrote its files, which may differ from another replica's", Recovery.Local.LAST);
+            reopen(OLD_FILES, Recovery.Local.LAST);
+        }
+        if (replica != null && lineageOf(replica) == Lineage.DIFFERS) {
+            compareOnceSaved(replica);
         }
         if (replica != null) {
             snapshots.tick(replica);
             noteProgress(replica);
+        }
+    }
+
+    private void compareOnceSaved(Replica open) {
+        Snapshot snapshot = requireNonNull(Snapshot.of(around.metadata().state(), partition));
+        if (Positions.reach(open.committed(), snapshot.positions())) {
+            reopen(OLD_FILES, Recovery.Local.COMPARED);
+        } else if (!saving) {
+            saving = true;
+            around.loop().after(open.commit(), () -> saving = false);
         }
     }
 

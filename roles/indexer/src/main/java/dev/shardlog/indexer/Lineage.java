@@ -2,13 +2,12 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.indexer.segments.Positions;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a replica's files stand against the partition's snapshot. Replicas of 0.2.0 could differ, so files that descend from
  * that release are equal only if they have one {@linkplain IndexStore#lineage lineage}. The first snapshot after the upgrade
- * chooses it, unless a replica has more documents at its positions, and files that were built from the whole log outrank any other.
+ * chooses it. A replica with another adds to that snapshot what only it has, and leads if that is anything. Files that were built from the whole log outrank any other.
  */
 enum Lineage {
     SETTLED,
@@ -16,6 +15,8 @@ enum Lineage {
     LEADS,
     /** It has to apply more before it can be compared. */
     BEHIND,
+    /** The replica has to be rebuilt from the snapshot, and from what its own files have beyond that. */
+    DIFFERS,
     /** The replica has to be rebuilt from the snapshot. */
     FOLLOWS;
 
@@ -27,19 +28,12 @@ enum Lineage {
         if (store.lineage().equals(snapshot.lineage())) {
             return SETTLED;
         }
-        if (fromLog || snapshot.lineage() == null || snapshot.damaged()) {
+        if (fromLog || snapshot.lineage() == null || snapshot.damaged() || store.improvesOn(snapshot.lineage())) {
             return LEADS;
         }
         if (snapshot.lineage().equals(IndexStore.FROM_LOG)) {
             return FOLLOWS;
         }
-        IndexStore.Tally own = store.tally();
-        if (!Positions.reach(own.positions(), snapshot.positions())) {
-            return BEHIND;
-        }
-        // Counts compare only at the same positions, which replicas share if nothing is being written.
-        return Arrays.equals(own.positions(), snapshot.positions()) && own.documents() > snapshot.documents()
-                ? LEADS
-                : FOLLOWS;
+        return Positions.reach(store.tally().positions(), snapshot.positions()) ? DIFFERS : BEHIND;
     }
 }

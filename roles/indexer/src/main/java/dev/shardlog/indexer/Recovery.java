@@ -65,6 +65,8 @@ final class Recovery {
         FIRST,
         /** They are sound, but a snapshot would be better. */
         LAST,
+        /** They are sound, and may have documents that the snapshot lacks. */
+        COMPARED,
         /** The log no longer reaches back to them. */
         NEVER
     }
@@ -90,6 +92,9 @@ final class Recovery {
     /** Only the lane draws from it. */
     private final SplittableRandom seeds;
 
+    /** Whether the local files are yet to be compared with the snapshot. It ends if they no longer open. */
+    private boolean compares;
+
     private int localAttempts;
     private long triedLocalNs;
     private String localTrouble = "";
@@ -114,6 +119,7 @@ final class Recovery {
         this.seeds = new SplittableRandom(loop.random().nextLong());
         this.log = new LogCheck(loop, around.log(), lane, partition.shards());
         this.local = local;
+        this.compares = local == Local.COMPARED;
         this.localAttempts = local == Local.FIRST ? LOCAL_ATTEMPTS : 0;
         this.triedLocalNs = loop.nowNs();
     }
@@ -167,6 +173,7 @@ final class Recovery {
                         localTrouble = "; its own files do not open: " + failure.getMessage();
                     }
                     localAttempts = 0;
+                    compares = false;
                     return error == null ? opened : Optional.empty();
                 });
     }
@@ -200,7 +207,7 @@ final class Recovery {
             // If the snapshot turns out damaged, the log is the last copy.
             throw Failure.retryable("it has yet to take back its hold on the log" + localTrouble);
         }
-        return peers.replace(state)
+        return (compares ? completedFuture(Optional.<Replacement>empty()) : peers.replace(state))
                 .thenCompose(this::openBorrowed)
                 .thenCompose(borrowed -> {
                     replacedByPeer = borrowed.isPresent();
@@ -260,17 +267,19 @@ final class Recovery {
         if (last == null) {
             progress.accept("downloading its snapshot");
         }
-        return fromSnapshot(state, snapshot).exceptionallyCompose(error -> {
-            Failure failure = Failure.of(error);
-            if (failure.label().equals(OF_DISK)) {
-                throw failure;
-            }
-            if (failure.kind() == Failure.Kind.GONE) {
-                snapshot.markDamaged(around, partition, failure.getMessage());
-            }
-            miss = new Miss(snapshot.manifest(), last == null ? loop.nowNs() : last.sinceNs(), loop.nowNs(), failure);
-            return withoutSnapshot(state, snapshot, miss);
-        });
+        return (compares ? comparedWith(state, snapshot) : fromSnapshot(state, snapshot, null))
+                .exceptionallyCompose(error -> {
+                    Failure failure = Failure.of(error);
+                    if (failure.label().equals(OF_DISK)) {
+                        throw failure;
+                    }
+                    if (failure.kind() == Failure.Kind.GONE) {
+                        snapshot.markDamaged(around, partition, failure.getMessage());
+                    }
+                    miss = new Miss(
+                            snapshot.manifest(), last == null ? loop.nowNs() : last.sinceNs(), loop.nowNs(), failure);
+                    return withoutSnapshot(state, snapshot, miss);
+                });
     }
 
     private CompletableFuture<Opened> fromParents(ClusterState state) {
@@ -281,12 +290,36 @@ final class Recovery {
                         .thenCompose(seeded -> onFiles(() -> opened(IndexStore.regroup(files, options(state)), null))));
     }
 
-    private CompletableFuture<Opened> fromSnapshot(ClusterState state, Snapshot snapshot) {
+    /** If the snapshot has moved past the local files, they first have to catch up again. */
+    private CompletableFuture<Opened> comparedWith(ClusterState state, Snapshot snapshot) {
+        return onFiles(() -> open(verified(folder(), state), state, null)).thenCompose(own -> {
+            if (Lineage.of(own.store(), snapshot) != Lineage.DIFFERS) {
+                return completedFuture(own);
+            }
+            return fromSnapshot(state, snapshot, own.store())
+                    .whenComplete((opened, error) -> own.store().close());
+        });
+    }
+
+    /** @param own null unless what it has beyond the snapshot is to be kept */
+    private CompletableFuture<Opened> fromSnapshot(ClusterState state, Snapshot snapshot, @Nullable IndexStore own) {
         return onFiles(this::replacement)
                 .thenCompose(into -> new Download(new SnapshotObjects(around, partition), this::onFiles, into.files())
                         .run(snapshot, around.folders(), into.staging())
                         .thenCompose(downloaded ->
-                                onFiles(() -> commit(into, openDownloaded(into.files(), state, snapshot)))));
+                                onFiles(() -> commit(into, with(own, openDownloaded(into.files(), state, snapshot))))));
+    }
+
+    private static Opened with(@Nullable IndexStore own, Opened downloaded) throws IOException {
+        try {
+            if (own != null) {
+                downloaded.store().takeSkipped(own);
+            }
+            return downloaded;
+        } catch (IOException | RuntimeException trouble) {
+            downloaded.store().close();
+            throw trouble;
+        }
     }
 
     /** Each file is as it was uploaded. If they read back so and still make no sense, the snapshot is to blame, not the disk. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
@@ -89,6 +90,10 @@ final class Snapshots {
         ClusterState state = around.metadata().state();
         if (Snapshot.versionOf(state, partition) != version) {
             noteNewSnapshot(state);
+            // Others' snapshots may come more often than its turn, which must not put off the one that they need.
+            if (!urgent || Lineage.of(replica.store(), current) != Lineage.LEADS) {
+                waitingSinceNs = loop.nowNs();
+            }
         }
         long periodMillis = Math.clamp(state.settings().retentionMillis(), LEAST_PERIOD_MILLIS, MOST_PERIOD_MILLIS);
         commitIfDue(replica, Duration.ofMillis(periodMillis / 4));
@@ -104,7 +109,7 @@ final class Snapshots {
             }
             usefulNs = loop.nowNs();
         }
-        if (Lineage.of(replica.store(), current) == Lineage.FOLLOWS
+        if (EnumSet.of(Lineage.FOLLOWS, Lineage.DIFFERS).contains(Lineage.of(replica.store(), current))
                 || !useful
                 || !Positions.reach(replica.applied(), covered)) {
             waitingSinceNs = loop.nowNs();
@@ -143,7 +148,6 @@ final class Snapshots {
         version = Snapshot.versionOf(state, partition);
         current = Snapshot.of(state, partition);
         shareOfPeriod = loop.random().nextDouble(LEAST_SHARE_OF_PERIOD, 1);
-        waitingSinceNs = loop.nowNs();
         if (current != null && current.uploader().equals(around.name())) {
             Snapshot kept = current;
             long keptVersion = version;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ConsumerCommand;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.LogRecord;
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas of 0.2.0 could each skip a sound write, for a reason of their own. */
@@ -61,6 +63,47 @@ class UpgradeTest {
         assertThat(rig.await(rig.client.digest(0)).get("replicas"))
                 .map(replica -> replica.get("documents").intValue())
                 .containsExactly(logIsWhole ? 5 : 4, logIsWhole ? 5 : 4);
+        assertThat(rig.await(rig.client.digest(0)).get("agree").booleanValue()).isTrue();
+    }
+
+    /** Each has skipped another new document, and another change of a common one. The log has been cleaned up. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+    void whatOnlyOneReplicaHadIsKept(int replicas, boolean writing) throws IOException {
+        Rig rig = new Rig(1, 1, replicas, replicas, 1);
+        List<LogRecord> log = rig.log.getFirst();
+        rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
+        AtomicBoolean upgraded = new AtomicBoolean();
+        rig.bucket.refuse(call -> !upgraded.get());
+        List<String> names = List.copyOf(rig.state.settings().expected(Role.INDEXER));
+        for (int replica = 0; replica < replicas; replica++) {
+            log.clear();
+            for (int n = 0; n < 3 * replicas; n++) {
+                int id = n < 2 * replicas ? n : n - replicas;
+                String json = n / replicas == 1 ? "{}" : n % replicas == replica ? "{\"kept\":true}" : "skipped";
+                log.add(new LogRecord(n, 0, Write.upsert("shop", "id-" + id, json), LogRecord.FIRST_RULES));
+            }
+            rig.restart(names.get(replica), new MemoryFolders());
+            rig.world.runFor(Duration.ofSeconds(4));
+            rig.nodes.get(names.get(replica)).kill();
+            Stores.rewriteAsOldRelease(rig, rig.disks.get(names.get(replica)).open(0));
+        }
+        names.forEach(name -> rig.commit(new ConsumerCommand.Pass(name, 0, Map.of(0, (long) log.size()))));
+        upgraded.set(true);
+
+        names.forEach(name -> rig.restart(name, rig.disks.get(name)));
+        for (int n = 0; n < 600; n++) {
+            if (writing) {
+                rig.appendAll(List.of(Write.upsert("shop", "new-" + n, "{}")));
+            }
+            rig.world.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(rig.conditions.values())
+                .allMatch(condition -> condition.ready() && condition.problems().isEmpty());
+        rig.refresh("shop");
+        assertThat(rig.count("shop", "{\"term\":{\"kept\":true}}")).isEqualTo(2L * replicas);
+        assertThat(rig.count("shop", "{\"match_all\":{}}")).isEqualTo(2L * replicas + (writing ? 600 : 0));
         assertThat(rig.await(rig.client.digest(0)).get("agree").booleanValue()).isTrue();
     }
 

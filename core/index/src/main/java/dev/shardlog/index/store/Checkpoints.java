@@ -29,7 +29,6 @@ final class Checkpoints {
 
     private final SharedFiles files;
     private final String clusterId;
-    private final String lineage;
 
     /** Not by id: a segment that was dropped and has come again has none of its old rows. */
     private Map<StoredSegment, Chain> chains = new HashMap<>();
@@ -40,14 +39,14 @@ final class Checkpoints {
     /** After a failure, the next would lack the rows that the failed one was to save. */
     private boolean broken;
 
-    Checkpoints(SharedFiles files, String clusterId, String lineage) {
+    Checkpoints(SharedFiles files, String clusterId) {
         this.files = files;
         this.clusterId = clusterId;
-        this.lineage = lineage;
     }
 
     /** Closes the copy. Returns the checkpoint's files, which stay until the next is written. */
-    List<String> write(TableCopy copy, Map<Integer, Checkpoint.Shard> shards, boolean inherited) throws IOException {
+    List<String> write(TableCopy copy, Map<Integer, Checkpoint.Shard> shards, String lineage, boolean inherited)
+            throws IOException {
         try (copy) {
             files.requireOpen();
             if (broken) {

@@ -52,7 +52,6 @@ public final class IndexStore {
 
     private final StoreOptions options;
     private final SharedFiles files;
-    private final String lineage;
     private final LiveColumns columns;
     private final ShownDocuments shown;
     private final PendingDocuments pending = new PendingDocuments();
@@ -62,6 +61,7 @@ public final class IndexStore {
     private final SegmentPlanner planner;
     private final Checkpoints checkpoints;
     private final Set<String> uninstalled = ConcurrentHashMap.newKeySet();
+    private volatile String lineage;
     private boolean inherited;
 
     /** The ids of the last checkpoint's segments. */
@@ -93,7 +93,7 @@ public final class IndexStore {
         this.builder = new SegmentBuilder(files, columns);
         this.rules = new MergeRules(options.mostFieldsInMerge(), slackBytes());
         this.planner = new SegmentPlanner(files, builder, table, shown, pending, options.mostFieldsInMerge(), rules);
-        this.checkpoints = new Checkpoints(files, options.clusterId(), lineage);
+        this.checkpoints = new Checkpoints(files, options.clusterId());
         this.opened = new long[options.shards().size()];
         this.searchable = opened;
         this.tally = new Tally(opened, 0, 0);
@@ -207,10 +207,28 @@ public final class IndexStore {
         startOver();
     }
 
+    /**
+     * Takes over what another copy has applied and this one has skipped, as those of 0.2.0 could. That gives it a lineage which
+     * {@linkplain #improvesOn improves on} its present one. Both have just been opened, and the other is no less far.
+     */
+    public void takeSkipped(IndexStore other) throws IOException {
+        try (TableCopy copy = TableCopy.of(other.shown, other.pending, false)) {
+            if (new Migration(this, options).takeSkipped(copy)) {
+                lineage += "+" + files.newId();
+                startOver();
+            }
+        }
+    }
+
+    /** Whether it has all that the files of that lineage have, and more. Any thread may call. */
+    public boolean improvesOn(String other) {
+        return lineage.startsWith(other + "+");
+    }
+
     /** Writes a checkpoint, and deletes all that it does not name. */
     private void startOver() throws IOException {
         publish(opened);
-        List<String> kept = checkpoints.write(TableCopy.of(shown, pending, true), shardsNow(), inherited);
+        List<String> kept = checkpoints.write(TableCopy.of(shown, pending, true), shardsNow(), lineage, inherited);
         IndexFiles.keepOnly(files.folder(), Set.copyOf(kept));
     }
 
@@ -521,7 +539,7 @@ public final class IndexStore {
         saved = segmentSizes().keySet();
         savedAndDroppedBytes.set(0);
         return () -> {
-            List<String> names = checkpoints.write(copy, shards, false);
+            List<String> names = checkpoints.write(copy, shards, lineage, false);
             List<IndexFiles.Identity> identities = new ArrayList<>();
             for (String name : names) {
                 identities.add(IndexFiles.identify(folder(), name));

@@ -1,26 +1,53 @@
 package dev.shardlog.index.store;
 
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Notes;
+import dev.shardlog.documents.writes.StoredDocument;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Indexes every document of an earlier release again, on all cores, into a store that nothing else uses yet. */
+/** Indexes documents of an earlier release again, on all cores, into a store that nothing else uses yet. */
 record Migration(IndexStore store, StoreOptions options) {
     void fillFrom(OldIndex old) throws IOException {
-        old.forEach((shard, scope, document) -> {
-            Mapping mapping = scope.equals(Notes.INDEX)
-                    ? Notes.MAPPING
-                    : options.mappings().apply(scope);
-            if (mapping != null) {
-                store.documents().put(shard, mapping, document.id(), document);
-            }
-            if (store.pendingBytes() >= Math.max(IndexStore.LEAST_JOB_BYTES, options.pendingBytes())) {
-                indexPending();
-            }
-        });
+        old.forEach(this::put);
         indexPending();
+    }
+
+    /**
+     * Takes the documents whose last write the store has skipped, from a copy that is no less far. Returns whether there were any.
+     * A later write is still to be applied here.
+     */
+    boolean takeSkipped(TableCopy other) throws IOException {
+        boolean[] found = {false};
+        for (int slot = 0; slot < options.shards().size(); slot++) {
+            long position = store.positions()[slot];
+            other.forEach(options.shards().get(slot), (row, text) -> {
+                if (row.seqNo() < position && options.mappings().apply(row.scope()) != null) {
+                    StoredDocument own = store.documents().locate(row.scope(), row.id());
+                    if (own == null || own.seqNo() < row.seqNo()) {
+                        put(row.shard(), row.scope(), row.with(text));
+                        found[0] = true;
+                    }
+                }
+            });
+        }
+        if (found[0]) {
+            indexPending();
+        }
+        return found[0];
+    }
+
+    private void put(int shard, String scope, Document document) throws IOException {
+        Mapping mapping =
+                scope.equals(Notes.INDEX) ? Notes.MAPPING : options.mappings().apply(scope);
+        if (mapping != null) {
+            store.documents().put(shard, mapping, document.id(), document);
+        }
+        if (store.pendingBytes() >= Math.max(IndexStore.LEAST_JOB_BYTES, options.pendingBytes())) {
+            indexPending();
+        }
     }
 
     private void indexPending() throws IOException {

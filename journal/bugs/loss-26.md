@@ -1,0 +1,20 @@
+# loss-26: the upgrade from 0.2.0 dropped documents that only one replica had
+
+**Fixed.**
+
+**Found by** the tester of records, a model, as a suspicion; its fixer reproduced it.
+
+**How it showed.** Two replicas of 0.2.0 had each skipped another acknowledged write, and the log was cleaned up. After the upgrade both had one replica's documents, and the other's were gone.
+
+**Cause.** One replica's files won whole: the first to upload, or the one with more documents.
+
+**Fix.** A replica whose lineage differs opens the snapshot beside its own files, and adds each document that the snapshot lacks, or has in an earlier state. If there are any, it uploads the result, and the others do the same with that.
+Each round only adds, so it ends. The rule that compared counts is gone.
+
+**Wrong guess.** That its upload would simply come. Each of the usual uploader's snapshots started its wait again, which with a short retention never ended.
+
+**Test.** `UpgradeTest.whatOnlyOneReplicaHadIsKept`, in the indexer's module, with two and three replicas, idle and under writes.
+
+**Cost.** At the upgrade, each replica but one reads all its documents once, and has two stores open meanwhile. Not measured.
+
+**Left.** Two replicas that skipped different changes of one document cannot be joined without the log: the later state stays. A document that is changed in part between the snapshot and the comparison, which is seconds, is not taken over.
