@@ -61,7 +61,7 @@ public final class IndexStore {
     private final SegmentPlanner planner;
     private final Checkpoints checkpoints;
     private final Set<String> uninstalled = ConcurrentHashMap.newKeySet();
-    private volatile String lineage;
+    private String lineage;
     private boolean inherited;
 
     /** The ids of the last checkpoint's segments. */
