@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a snapshot's files are. An upload joins its new files into one stream and cuts that into packs of equal size,
@@ -18,8 +19,10 @@ import java.util.Set;
  * </pre>
  *
  * A later format adds its distance from the first to the checksum, so that a damaged number does not pass for one.
+ *
+ * @param key where it was stored; null if 0.3.0 or earlier wrote it
  */
-record SnapshotManifest(List<Entry> files) {
+record SnapshotManifest(List<Entry> files, @Nullable String key) {
     private static final int MAGIC = 0x534c534d;
     private static final int FORMAT = 1;
     private static final int HEADER_BYTES = 12;
@@ -30,6 +33,11 @@ record SnapshotManifest(List<Entry> files) {
         String packAt(long at) {
             return packKey(upload, (offset + at) / packBytes);
         }
+    }
+
+    /** Some files, which are stored under no key. */
+    SnapshotManifest(List<Entry> files) {
+        this(files, null);
     }
 
     static String packKey(String upload, long number) {

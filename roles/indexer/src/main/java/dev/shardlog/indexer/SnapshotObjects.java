@@ -32,7 +32,15 @@ final class SnapshotObjects {
     }
 
     CompletableFuture<SnapshotManifest> manifestOf(Snapshot snapshot) {
-        return get(snapshot.manifest()).thenApply(SnapshotManifest::decode);
+        return get(snapshot.manifest()).thenApply(SnapshotManifest::decode).thenApply(manifest -> {
+            // A sweep that went by another's manifest would delete this one's packs.
+            if ((manifest.key() != null && !manifest.key().equals(snapshot.manifest()))
+                    || manifest.files().stream()
+                            .anyMatch(entry -> !entry.upload().startsWith(prefix))) {
+                throw Snapshot.unusable(snapshot.manifest() + " is the manifest of another snapshot");
+            }
+            return manifest;
+        });
     }
 
     CompletableFuture<byte[]> get(String key) {

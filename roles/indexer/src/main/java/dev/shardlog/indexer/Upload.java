@@ -63,7 +63,7 @@ final class Upload {
             entries.add(entry);
         }
         this.totalBytes = offset;
-        this.manifest = new SnapshotManifest(entries);
+        this.manifest = new SnapshotManifest(entries, manifestKey());
     }
 
     String manifestKey() {

@@ -65,6 +65,44 @@ class SnapshotsTest {
     }
 
     @Test
+    void manifestsThatHaveSwappedPlacesCountAsDamage() {
+        Rig rig = started(1, 2);
+        write(rig, 200);
+        rig.awaitCleanup();
+        List<String> keys = rig.state
+                .layout()
+                .all()
+                .map(partition -> Snapshot.of(rig.state, partition).manifest())
+                .toList();
+        Map<String, byte[]> objects = rig.bucket.objects();
+        objects.put(keys.getFirst(), objects.put(keys.getLast(), objects.get(keys.getFirst())));
+        Set<String> swapped = Set.copyOf(objects.keySet());
+
+        rig.world.runFor(Duration.ofSeconds(12));
+        assertThat(rig.bucket.keys("")).as("what the sweep has left").containsAll(swapped);
+        rig.world.runFor(Duration.ofMinutes(2));
+        BOTH.forEach(name -> rig.restart(name, new MemoryFolders()));
+        rig.assertAgreesWithModel("shop");
+    }
+
+    @Test
+    void soDoesAnEarlierManifestOfTheSamePartition() {
+        Rig rig = started(1, 1);
+        Partition partition = rig.state.layout().partitions().getFirst();
+        write(rig, 200);
+        rig.awaitCleanup();
+        byte[] earlier =
+                rig.bucket.objects().get(Snapshot.of(rig.state, partition).manifest());
+        write(rig, 200);
+        rig.awaitCleanup();
+        rig.bucket.objects().put(Snapshot.of(rig.state, partition).manifest(), earlier);
+
+        rig.world.runFor(Duration.ofMinutes(2));
+        BOTH.forEach(name -> rig.restart(name, new MemoryFolders()));
+        rig.assertAgreesWithModel("shop");
+    }
+
+    @Test
     void aSlowUploadHoldsNoFileThatItIsDoneWith() throws IOException {
         Rig rig = started(1, 1);
         write(rig, 200);
