@@ -287,7 +287,9 @@ final class Recovery {
         return onFiles(this::folder)
                 .thenCompose(files -> new Seeding(around, this::onFiles, files)
                         .run(state, partition)
-                        .thenCompose(seeded -> onFiles(() -> opened(IndexStore.regroup(files, options(state)), null))));
+                        // It may have taken later snapshots, with fields that only a later state has.
+                        .thenApply(seeded -> around.metadata().state())
+                        .thenCompose(later -> onFiles(() -> opened(IndexStore.regroup(files, options(later)), null))));
     }
 
     /** If the snapshot has moved past the local files, they first have to catch up again. */

@@ -10,15 +10,23 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the folder of a partition that is being built with the snapshots of its parents: the partitions that have its shards
  * now. A parent without one has let cleanup pass nothing, so its shards start from the log.
+ *
+ * <p>Parents go on replacing their snapshots meanwhile. Each is taken as it is at its turn, and what has been fetched stays good,
+ * since this node holds the log from its head.
  */
 final class Seeding {
     private record Parent(Partition partition, Snapshot snapshot) {}
@@ -40,20 +48,70 @@ final class Seeding {
         List<CompletableFuture<Source>> sources = state.layout().parentsOf(child).stream()
                 .flatMap(partition -> Stream.ofNullable(Snapshot.of(state, partition))
                         .map(snapshot -> new Parent(partition, snapshot)))
-                .map(parent -> reporting(parent, objectsOf(parent).manifestOf(parent.snapshot()))
-                        .thenApply(manifest -> new Source(parent, manifest)))
+                .map(this::sourceOf)
                 .toList();
-        return Futures.all(sources).thenCompose(this::download);
+        return Futures.all(sources).thenCompose(found -> download(new ArrayList<>(found)));
+    }
+
+    private CompletableFuture<Source> sourceOf(Parent parent) {
+        return reporting(parent, objectsOf(parent).manifestOf(parent.snapshot()))
+                .thenApply(manifest -> new Source(parent, manifest));
     }
 
     private CompletableFuture<Done> download(List<Source> sources) {
         CompletableFuture<Done> all = lane.run(() -> makeRoom(sources));
-        for (Source source : sources) {
-            Parent parent = source.parent();
-            all = all.thenCompose(
-                    before -> reporting(parent, new Download(objectsOf(parent), lane, folder).add(source.manifest())));
+        for (int each = 0; each < sources.size(); each++) {
+            int nth = each;
+            all = all.thenCompose(before -> downloadLatest(sources, nth));
         }
         return all;
+    }
+
+    private CompletableFuture<Done> downloadLatest(List<Source> sources, int nth) {
+        Source source = sources.get(nth);
+        Parent parent = source.parent();
+        Parent newer = newerThan(parent);
+        if (newer != null) {
+            return sourceOf(newer)
+                    .thenCompose(latest -> {
+                        sources.set(nth, latest);
+                        return lane.run(() -> dropReplaced(source, latest));
+                    })
+                    .thenCompose(dropped -> download(sources, nth));
+        }
+        return download(sources, nth);
+    }
+
+    private CompletableFuture<Done> download(List<Source> sources, int nth) {
+        Parent parent = sources.get(nth).parent();
+        return reporting(
+                        parent,
+                        new Download(objectsOf(parent), lane, folder)
+                                .add(sources.get(nth).manifest()))
+                .exceptionallyCompose(
+                        error -> Failure.of(error).kind() == Failure.Kind.GONE && newerThan(parent) != null
+                                ? downloadLatest(sources, nth)
+                                : CompletableFuture.failedFuture(error));
+    }
+
+    private @Nullable Parent newerThan(Parent parent) {
+        Snapshot latest = Snapshot.of(around.metadata().state(), parent.partition());
+        return latest == null || latest.manifest().equals(parent.snapshot().manifest())
+                ? null
+                : new Parent(parent.partition(), latest);
+    }
+
+    private Done dropReplaced(Source earlier, Source latest) throws IOException {
+        Set<String> kept = new HashSet<>(List.of(folder.listAll()));
+        Set<IndexFiles.Identity> reused = latest.manifest().files().stream()
+                .map(SnapshotManifest.Entry::file)
+                .collect(Collectors.toSet());
+        earlier.manifest().files().stream()
+                .map(SnapshotManifest.Entry::file)
+                .filter(file -> !reused.contains(file))
+                .forEach(file -> kept.remove(file.name()));
+        IndexFiles.keepOnly(folder, kept);
+        return Done.DONE;
     }
 
     /** A full disk would stop the copies that serve. */

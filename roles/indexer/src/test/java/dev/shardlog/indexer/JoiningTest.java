@@ -13,6 +13,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.JsonReply;
 import dev.shardlog.query.SearchParameters;
+import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.io.IOException;
 import java.time.Duration;
@@ -127,6 +128,36 @@ final class JoiningTest {
 
     private static Wires.Rule hold(Rig rig, Class<?> requests) {
         return rig.world.wires().hold(message -> requests.isInstance(message.request()));
+    }
+
+    @Test
+    void aJoinEndsThoughItsParentsReplaceTheirSnapshotsFasterThanItReadsThem() {
+        Rig rig = new Rig(1, 8, 1, 1, 8).startAll();
+        Runnable write = () -> {
+            for (int id = 0; id < 40; id++) {
+                rig.append(Write.upsert("shop", "p" + id, "{\"n\":" + rig.world.nowNs() + "}"));
+            }
+        };
+        write.run();
+        rig.awaitCleanup();
+        Layout resized = rig.state.layout().resizedTo(1);
+        Partition whole = resized.next().getFirst();
+        rig.commit(new LayoutCommand.Rearrange(
+                resized.withNext(List.of(new Partition(whole.id(), whole.shards(), List.of("indexer-1"))))));
+
+        for (int step = 0; step < 50 && Snapshot.of(rig.state, whole) == null; step++) {
+            SimBucket.Rule slow = rig.bucket.hold(
+                    call -> call.verb() == SimBucket.Verb.GET && !call.key().endsWith("manifest"));
+            write.run();
+            rig.world.runFor(Duration.ofSeconds(3));
+            slow.lift();
+        }
+        assertThat(Snapshot.of(rig.state, whole))
+                .as("the joined partition's snapshot")
+                .isNotNull();
+        rig.awaitReady();
+        rig.commit(new LayoutCommand.Rearrange(rig.state.layout().cutOver()));
+        rig.assertAgreesWithModel("shop");
     }
 
     @Test
