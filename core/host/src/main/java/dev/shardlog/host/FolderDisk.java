@@ -118,7 +118,8 @@ public final class FolderDisk implements Disk {
         }
     }
 
-    private static void createDurably(Path folder) throws IOException {
+    /** Creates a folder, given by its absolute path, and its parents, so that they survive a power loss. */
+    public static void createDurably(Path folder) throws IOException {
         Path parent = folder.getParent();
         if (parent != null && !Files.isDirectory(folder)) {
             createDurably(parent);
@@ -127,7 +128,8 @@ public final class FolderDisk implements Disk {
         }
     }
 
-    private static void sync(Path folder) throws IOException {
+    /** Makes the names in a folder durable. */
+    public static void sync(Path folder) throws IOException {
         try (FileChannel channel = FileChannel.open(folder, READ)) {
             channel.force(true);
         }

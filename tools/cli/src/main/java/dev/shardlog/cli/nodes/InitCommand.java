@@ -9,8 +9,8 @@ import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.config.PrivateFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,11 +30,11 @@ public final class InitCommand extends CliCommand {
         blueprint.create(dir);
         Path token = dir.resolve("token");
         PrivateFiles.replace(token, blueprint.token() + "\n");
-        Files.write(
+        PrivateFiles.replaceReadable(
                 dir.resolve("hosts"),
                 blueprint.nodes().stream()
-                        .map(node -> String.join(" ", node.name(), node.host(), node.zone()))
-                        .toList());
+                        .map(node -> String.join(" ", node.name(), node.host(), node.zone()) + "\n")
+                        .collect(Collectors.joining()));
         out.printf("Move each folder of %s to its host, keep no copy of it, and start its node there:%n%n", dir);
         TextTable table = new TextTable("HOST", "COMMAND", "API");
         for (NodeConfig node : blueprint.nodes()) {

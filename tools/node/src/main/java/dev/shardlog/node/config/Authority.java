@@ -2,6 +2,7 @@ package dev.shardlog.node.config;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.shardlog.host.FolderDisk;
 import dev.shardlog.host.Pem;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
@@ -125,7 +126,7 @@ public final class Authority {
                             false,
                             new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()));
             write(out, NODE_KEY, keys, NODE_CERTIFICATE, sign(draft, key));
-            Files.writeString(out.resolve(CERTIFICATE), Files.readString(dir.resolve(CERTIFICATE)));
+            PrivateFiles.replaceReadable(out.resolve(CERTIFICATE), Files.readString(dir.resolve(CERTIFICATE)));
         } catch (GeneralSecurityException | OperatorCreationException unusable) {
             throw Failure.invalid("cannot sign with " + dir.resolve(KEY) + ", which must be an EC key");
         }
@@ -172,10 +173,10 @@ public final class Authority {
 
     private static void write(Path dir, String keyFile, KeyPair keys, String certificateFile, byte[] certificate)
             throws IOException {
-        Files.createDirectories(dir);
+        FolderDisk.createDurably(dir.toAbsolutePath());
         PrivateFiles.replace(
                 dir.resolve(keyFile), pem("PRIVATE KEY", keys.getPrivate().getEncoded()));
-        Files.writeString(dir.resolve(certificateFile), pem("CERTIFICATE", certificate));
+        PrivateFiles.replaceReadable(dir.resolve(certificateFile), pem("CERTIFICATE", certificate));
     }
 
     private static String pem(String label, byte[] der) {

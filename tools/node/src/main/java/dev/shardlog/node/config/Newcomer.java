@@ -3,6 +3,7 @@ package dev.shardlog.node.config;
 import static dev.shardlog.node.config.YamlFiles.check;
 
 import dev.shardlog.cluster.Role;
+import dev.shardlog.host.FolderDisk;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,7 +77,7 @@ public record Newcomer(
         if (Files.exists(dir.resolve(name))) {
             throw Failure.conflict(dir.resolve(name) + " exists already; a new node needs a new name");
         }
-        Files.createDirectories(dir.resolve(name));
+        FolderDisk.createDurably(dir.resolve(name).toAbsolutePath());
         Blueprint.write(
                 dir,
                 config,

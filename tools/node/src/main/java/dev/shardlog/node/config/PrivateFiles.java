@@ -1,7 +1,9 @@
 package dev.shardlog.node.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.host.FolderDisk;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,7 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
-/** Writes files that only their owner can read. */
+/** Writes the files of a node's folder, durably. Only their owner can read those that hold secrets. */
 public final class PrivateFiles {
     private PrivateFiles() {}
 
@@ -25,8 +27,21 @@ public final class PrivateFiles {
 
     /** A reader sees all of the old text or all of the new. */
     public static void replace(Path file, String text) throws IOException {
-        // A temporary file is owner-only from its creation.
-        Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".draft");
+        replace(file, text, "rw-------");
+    }
+
+    /** The same, for a text that others may read. */
+    public static void replaceReadable(Path file, String text) throws IOException {
+        replace(file, text, "rw-r--r--");
+    }
+
+    private static void replace(Path file, String text, String permissions) throws IOException {
+        Path folder = requireNonNull(file.toAbsolutePath().getParent());
+        Path draft = Files.createTempFile(
+                folder,
+                ".",
+                ".draft",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
         try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
             for (ByteBuffer bytes = UTF_8.encode(text); bytes.hasRemaining(); ) {
                 channel.write(bytes);
@@ -34,5 +49,6 @@ public final class PrivateFiles {
             channel.force(false);
         }
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        FolderDisk.sync(folder);
     }
 }

@@ -8,6 +8,7 @@ import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.host.Credentials;
+import dev.shardlog.host.FolderDisk;
 import dev.shardlog.node.config.Authority;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.ClusterOptions;
@@ -76,7 +77,8 @@ public final class LocalCluster {
             Path dir, ClusterOptions options, @Nullable OutsideBucket bucket, Lifetime lifetime) throws IOException {
         Blueprint blueprint = Blueprint.onLoopback(options, bucket);
         blueprint.nodes().forEach(NodeProcesses::requireFreePorts);
-        LocalCluster cluster = new LocalCluster(Files.createDirectories(dir), lifetime);
+        FolderDisk.createDurably(dir.toAbsolutePath());
+        LocalCluster cluster = new LocalCluster(dir, lifetime);
         try (FileChannel _ = cluster.lock()) {
             blueprint.create(cluster.dir);
             List<Entry> nodes = blueprint.nodes().stream()
