@@ -15,6 +15,9 @@ Where the members have no margin it must be told: by half of the nodes if it is 
 **The first fix was broken by a new tester.** A lone member's host came back first, with an old disk. The nodes on that same disk made up half of the witnesses, and the brokers that came later were ignored.
 Only nodes on other hosts now count toward the half. A lone member also goes on listening, and returns to its gate if a node has seen a later version, or another checksum under one of its last 1,024.
 
+**So was the second, by reading.** One host that had been down for as long as the disk was old could hold half of the nodes. Those that vouch must now stand on two hosts, if two were up
+(`GateTest.oneHostThatMayHaveBeenDownDoesNotVouchForALoneMembersDisk`). So a lone member with two other hosts waits for both. Two such hosts of many can still vouch: only waiting for every node would end that, and one dead node would then keep the store down.
+
 **Looked at too.** The gate's way through a leader needs a barrier, and so a majority of the others. Growing from three to five hears all three. Lists that go back to an earlier one are judged by every stored seat, not only the best log's.
 
 **Wrong starts.** Requiring the dropped members' answers would have broken the manual's steps, in which they are stopped. Trusting only nodes that had run throughout would have let one writer's restart stop a change.

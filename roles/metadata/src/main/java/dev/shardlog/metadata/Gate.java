@@ -51,7 +51,8 @@ import org.slf4j.LoggerFactory;
  * that were left out are then too few to elect a leader of their own.
  *
  * <p>The second way needs a sound copy of every command among the answers, although any one disk may be bad. A lone member has no
- * such margin, nor has a list that leaves too many out. They ask the {@link Witnesses} whether anything is missing.
+ * such margin, nor has a list that leaves too many out. They ask many {@link Witnesses} whether anything is missing. The others
+ * wait for one, in case two disks are old: a store is of no use before some node runs.
  */
 final class Gate {
     private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
@@ -294,7 +295,7 @@ final class Gate {
             return objection;
         }
         List<Address> leftOut = leftOutBeyondMargin();
-        Need need = !leftOut.isEmpty() ? Need.EVERY_RUNNING_NODE : members.size() == 1 ? Need.HALF : Need.NOBODY;
+        Need need = !leftOut.isEmpty() ? Need.EVERY_RUNNING_NODE : members.size() == 1 ? Need.HALF : Need.ANY_NODE;
         String missing = witnesses.missing(heldState, need);
         if (missing == null) {
             return null;

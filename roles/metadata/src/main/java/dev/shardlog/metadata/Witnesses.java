@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,8 @@ final class Witnesses {
 
     /** Who has to be heard before a log is taken. One that has seen more objects in any case. */
     enum Need {
-        NOBODY,
+        ANY_NODE,
+        /** On two hosts if there are two, since one may have been down for as long as the disk is old. */
         HALF,
         /** And at least half of all. */
         EVERY_RUNNING_NODE
@@ -73,9 +76,7 @@ final class Witnesses {
     /** Who is still to be heard; or null. */
     @Nullable
     String missing(ClusterState state, Need need) {
-        if (need == Need.NOBODY) {
-            return null;
-        }
+
         List<Member> nodes = state.members().values().stream()
                 .filter(node -> node.role() != Role.METADATA && node.liveness() != Liveness.LOST)
                 .toList();
@@ -86,6 +87,9 @@ final class Witnesses {
                     .map(Map.Entry::getKey)
                     .toList();
             return expected.isEmpty() || expected.stream().anyMatch(heard::contains) ? null : "any other node";
+        }
+        if (need == Need.ANY_NODE) {
+            return nodes.stream().map(Member::name).anyMatch(heard::contains) ? null : "any other node";
         }
         // Those on this member's host may share its disk, and be just as old.
         List<Member> apart = nodes.stream()
@@ -101,9 +105,20 @@ final class Witnesses {
         }
         silent = silent.stream().filter(voters::contains).toList();
         int lacking = silent.size() - voters.size() / 2;
+        Set<String> vouching = hostsOf(voters, node -> heard.contains(node.name()));
+        if (lacking <= 0 && vouching.size() < 2 && hostsOf(voters, Member::up).size() > 1) {
+            silent = silent.stream()
+                    .filter(node -> !vouching.contains(node.address().host()))
+                    .toList();
+            lacking = 1;
+        }
         return lacking > 0
                 ? lacking + " of " + some(silent.stream().map(Member::name).toList())
                 : null;
+    }
+
+    private static Set<String> hostsOf(List<Member> nodes, Predicate<Member> counted) {
+        return nodes.stream().filter(counted).map(node -> node.address().host()).collect(Collectors.toSet());
     }
 
     private static String some(List<String> names) {

@@ -426,4 +426,17 @@ final class GateTest {
         rig.testifyAs("b2", "b3");
         assertWaits(rig, 0, "1 of b4 to confirm");
     }
+
+    @Test
+    void oneHostThatMayHaveBeenDownDoesNotVouchForALoneMembersDisk() {
+        Rig rig = Rig.running(21, 1);
+        MetadataClient client = rig.client();
+        for (Address at : List.of(new Address("stale", 2), new Address("stale", 3), new Address("far", 4))) {
+            Member broker = new Member("b" + at.port(), Role.BROKER, "a", "brokers", at, "", 1, Liveness.UP);
+            rig.world.await(client.commit(new MemberCommand.Join(broker, 0)));
+        }
+        rig.restart(0);
+        rig.testifyAs("b2", "b3");
+        assertWaits(rig, 0, "1 of b4 to confirm");
+    }
 }

@@ -50,6 +50,7 @@ final class OldLogTest {
         int crashes = 0;
         for (int steps = 0; steps < 20; steps++) {
             Rig rig = new Rig(steps, 3);
+            rig.testifyAs(expected.members().keySet().toArray(String[]::new));
             for (int member = 0; member < 3; member++) {
                 int frames = List.of(Integer.MAX_VALUE, 20, 5).get((member + steps) % 3);
                 rig.start(member, diskWith(rig, log, frames), rig.addresses, MetadataTuning.DEFAULT);

@@ -130,18 +130,18 @@ final class Rig {
         return new MetadataClient(node, node.network(), addresses);
     }
 
-    /** Stands in for nodes that have seen no metadata, since a lone member waits to hear from its nodes. */
+    /** Stands in for nodes that have seen no metadata, since members with no leader wait to hear from their nodes. */
     void testifyAs(String... names) {
         SimNode node = world.start("witnesses");
         node.every(Duration.ofMillis(100), () -> {
             for (String name : names) {
-                node.after(
+                addresses.forEach(member -> node.after(
                         node.network()
                                 .call(
-                                        addresses.getFirst(),
+                                        member,
                                         new FollowCommands(Long.MAX_VALUE, new Testimony(name, Seen.NOTHING)),
                                         Duration.ofSeconds(1)),
-                        () -> {});
+                        () -> {}));
             }
         });
     }

@@ -67,6 +67,26 @@ final class OldMetadataTest {
     }
 
     @Test
+    void twoOldDisksAndALaggardWaitForAWitness() {
+        Scene scene = withMembers(3);
+        List<String> pair = List.of(FIRST, "metadata-2");
+        List<SimDisk> old = pair.stream()
+                .map(name -> scene.cluster.node(name).disk().copy())
+                .toList();
+        scene.cluster.node("metadata-3").kill();
+        scene.runMillis(3000);
+        moveOn(scene);
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster.names(Role.METADATA).forEach(scene.cluster::forgetSeenVersion);
+        pair.forEach(name -> scene.cluster.start(name, old.get(pair.indexOf(name))));
+        scene.cluster.reboot("metadata-3");
+
+        assertWaits(scene, "to confirm that no later metadata has been seen");
+        others(scene).forEach(scene.cluster::reboot);
+        assertWaits(scene, "a newer disk");
+    }
+
+    @Test
     void fiveMembersDoNotBecomeThreeThatLackCommands() {
         Scene scene = withMembers(5);
         scene.cluster.node(FIRST).kill();
