@@ -44,6 +44,9 @@ its half of the connection must state a version. Nodes send a new command; store
 **A third tester** found that this narrowing had let through a late order with a pattern, and one that undid the aliases of a creation. A pattern now counts as every index, and a creation as a change of the aliases that it names.
 It also found that a repeated alias held up every mapping. A mapping now yields only to changes of its own name. No tester has tried these two mends.
 
+**Two leads from reading.** `_append` did not ask whether a stall had outlasted its caller, and in the simulator overwrote a later write; it now asks. And since the narrowing, a refused or idle order overtakes no mapping or commit, though the manual said so.
+That undoes nothing: both only add, and get 404 if their index or consumer is absent. Having them yield would bring back the second tester's starvation, so the manual now says what they yield to.
+
 ## What is left
 
 Take a request with no version that the network holds, while its connection stays open as far as the node can see. The node then receives the same bytes, at the same moment, as from

@@ -356,6 +356,42 @@ final class LateRequestsTest {
     }
 
     @Test
+    void anAppendThatWasUnderWayWhenItsNodeWasPausedUndoesNoLaterWrite() {
+        String append =
+                "POST /rows/_append {'producer':'%s','sequence':%d,'writes':[{'op':'upsert','id':'1','doc':{'stock':1}}]}";
+        String producer = ask("POST /_log/producers").json().get("producer").asString();
+        // A node's first writes have too short a deadline to outlast a stall.
+        world.await(send(SLOW, append.formatted(producer, 1)));
+        world.runFor(Duration.ofSeconds(11));
+        CompletableFuture<Answer> first = send(SLOW, append.formatted(producer, 2), new DefaultHttpHeaders(), true);
+        SimNode slow = cluster.node(SLOW);
+        slow.execute(slow::pause);
+        world.runFor(Duration.ofMillis(600));
+        doing("PUT /rows/_doc/1 {'stock':2}").run();
+        slow.resume();
+        world.await(first);
+        assertThat(ask("GET /rows/_doc/1").json().at("/_source/stock").intValue())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aLateMappingOrCommitUndoesNoOrderThatChangedNothing() {
+        doing("PUT /rows/_doc/1 {}").run();
+        HttpHeaders headers = asOfNow();
+        assertThat(ask("DELETE /blue").status()).isEqualTo(404);
+        assertThat(ask("DELETE /_log/consumers/store").status()).isEqualTo(404);
+
+        for (String late : List.of(
+                "PUT /blue/_mapping {'properties':{'a':{'type':'long'}}}",
+                "POST /_log/consumers/store/_commit {'positions':{'0':0}}")) {
+            assertThat(world.await(send(SLOW, late, headers, false)).status())
+                    .as(late)
+                    .isEqualTo(404);
+        }
+        assertThat(ask("GET /blue").status()).isEqualTo(404);
+    }
+
+    @Test
     void idleOrdersAndThoseAboutOtherIndexesOvertakeNothing() {
         String register = "PUT /_log/consumers/store";
         doing("PUT /logs", "PUT /blue", "PUT /rows/_doc/1 {}", register).run();

@@ -55,7 +55,8 @@ public final class WriteEndpoints {
                             request.sequence(),
                             request.writes(),
                             deadlineNs,
-                            Numbered.Sender.CLIENT));
+                            Numbered.Sender.CLIENT,
+                            call.arrival().maySend()));
                 })
                 .thenCompose(Function.identity())
                 .thenApply(Appended::all)
