@@ -22,8 +22,8 @@ record Census(Map<Holder, Ranges> held, boolean complete) {
         boolean everyone = peers.hasRetiring(segment.placement());
         List<Server> asked = peers.registry().servers().stream()
                 .filter(server -> !server.name().equals(self) && server.liveness() != Liveness.LOST)
-                .filter(server ->
-                        segment.placement().names(server.name()) || (everyone && server.liveness() == Liveness.UP))
+                .filter(server -> segment.placement().names(server.name())
+                        || (everyone && (server.liveness() == Liveness.UP || server.leaving())))
                 .toList();
         Map<Holder, Ranges> held = new LinkedHashMap<>();
         return Futures.all(asked.stream()

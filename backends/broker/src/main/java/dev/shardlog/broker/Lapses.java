@@ -15,6 +15,7 @@ final class Lapses {
     private final Loop loop;
     private final Runnable onLapse;
     private long pausedNs;
+    private int absences;
 
     Lapses(Loop loop, Registry registry, String self, Runnable onLapse) {
         this.loop = loop;
@@ -23,11 +24,14 @@ final class Lapses {
         loop.every(TICK, this::checkForPause);
         registry.onChange(() -> {
             // One that is leaving is never called up.
-            if (registry.servers().stream()
-                    .anyMatch(server ->
-                            server.name().equals(self) && server.liveness() != Liveness.UP && !server.leaving())) {
+            if (registry.absences(self) > absences
+                    || registry.servers().stream()
+                            .anyMatch(server -> server.name().equals(self)
+                                    && server.liveness() != Liveness.UP
+                                    && !server.leaving())) {
                 onLapse.run();
             }
+            absences = registry.absences(self);
         });
     }
 

@@ -22,6 +22,9 @@ import java.util.function.Supplier;
 
 /** Shows one backend its part of the metadata. */
 public final class BackendRegistry implements Registry {
+    /** A service may have reached only one member, or the others that it reached may have restarted. */
+    private static final Duration LAST_WITNESS = Duration.ofMillis(200);
+
     private final Metadata metadata;
     private final String backend;
     private final ShardOrder lineup = new ShardOrder();
@@ -55,6 +58,12 @@ public final class BackendRegistry implements Registry {
             servers = latest.equals(servers) ? servers : latest;
         }
         return servers;
+    }
+
+    @Override
+    public int absences(String server) {
+        Member member = metadata.state().members().get(server);
+        return member == null ? 0 : member.absences();
     }
 
     @Override
@@ -164,14 +173,14 @@ public final class BackendRegistry implements Registry {
 
     @Override
     public CompletableFuture<Done> vouch(Map<SegmentId, Long> tails) {
-        return metadata.askMembers(new StoredTails.Vouch(StoredTails.encode(tails)))
+        return metadata.askMembers(new StoredTails.Vouch(StoredTails.encode(tails)), Duration.ZERO)
                 .thenApply(heard -> Done.DONE);
     }
 
     /** A member forgets a tail once it is recorded, so the state is read second. */
     @Override
     public CompletableFuture<Map<SegmentId, Long>> vouched() {
-        return metadata.askMembers(new StoredTails.Ask())
+        return metadata.askMembers(new StoredTails.Ask(), LAST_WITNESS)
                 .thenCompose(answers -> metadata.sync().thenApply(state -> {
                     Map<SegmentId, Long> tails = StoredTails.recordedIn(state);
                     answers.forEach(heard ->

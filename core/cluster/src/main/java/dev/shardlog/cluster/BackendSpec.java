@@ -29,7 +29,7 @@ public record BackendSpec(
         return new BackendSpec(name, servedBy, nowExcluded, nowDrain);
     }
 
-    boolean drainsTo(String backend) {
+    public boolean drainsTo(String backend) {
         return drain != null && drain.to().equals(backend);
     }
 

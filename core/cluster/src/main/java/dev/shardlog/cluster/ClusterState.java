@@ -132,6 +132,15 @@ public record ClusterState(
                         .anyMatch(segment -> segment.backend().equals(backend));
     }
 
+    /** The size of one copy of the ended segments on a backend, but for those that a takeover ended. */
+    public long endedBytesOn(String backend) {
+        return shards.stream()
+                .flatMap(shard -> shard.chain().kept())
+                .filter(segment -> segment.backend().equals(backend))
+                .mapToLong(segment -> segment.end() == null ? 0 : segment.end().bytes())
+                .sum();
+    }
+
     /** The backends whose drains copy into this one. */
     public List<String> drainingInto(String backend) {
         return backends.values().stream()
@@ -153,6 +162,23 @@ public record ClusterState(
         return shards.stream()
                 .flatMap(shard -> shard.chain().kept())
                 .filter(segment -> segment.placement().names(server));
+    }
+
+    /** Those on a broker, and those that have lost two holders, since a takeover may have put their second copy on it. */
+    public Stream<Segment> segmentsNeeding(Member broker) {
+        return shards.stream()
+                .flatMap(shard -> shard.chain().kept())
+                .filter(segment -> segment.placement().names(broker.name())
+                        || (broker.liveness() != Liveness.LOST
+                                && segment.backend().equals(broker.backend())
+                                && lostHolders(segment) > 1));
+    }
+
+    private long lostHolders(Segment segment) {
+        return segment.placement().holders().stream()
+                .map(holder -> members.get(holder.name()))
+                .filter(member -> member != null && member.liveness() == Liveness.LOST)
+                .count();
     }
 
     /** Whether a node has been dismissed, and may still be needed. */

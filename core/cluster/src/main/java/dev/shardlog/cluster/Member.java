@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param format the highest format level that its release knows; 0 for 0.2.0 and earlier
  * @param retained whether a broker that is both removed and lost has yet to be let go, so that it may still come back
  * @param bucketKey a hash of the access key that an object store takes, or that an object-log service uses; 0 if not known
+ * @param absences how often this run has been judged down, if it is a broker's
  */
 public record Member(
         String name,
@@ -25,7 +26,8 @@ public record Member(
         Liveness liveness,
         int format,
         boolean retained,
-        long bucketKey) {
+        long bucketKey,
+        int absences) {
     /** One whose format {@link Membership} will fill in. */
     public Member(
             String name,
@@ -36,7 +38,7 @@ public record Member(
             String http,
             long incarnation,
             Liveness liveness) {
-        this(name, role, zone, backend, address, http, incarnation, liveness, 0, false, 0);
+        this(name, role, zone, backend, address, http, incarnation, liveness, 0, false, 0, 0);
     }
 
     public boolean up() {
@@ -44,21 +46,50 @@ public record Member(
     }
 
     public Member with(long run, Liveness now) {
-        return new Member(name, role, zone, backend, address, http, run, now, format, false, bucketKey);
+        return new Member(name, role, zone, backend, address, http, run, now, format, false, bucketKey, absences);
     }
 
     Member knowing(int highestFormat) {
         return new Member(
-                name, role, zone, backend, address, http, incarnation, liveness, highestFormat, retained, bucketKey);
+                name,
+                role,
+                zone,
+                backend,
+                address,
+                http,
+                incarnation,
+                liveness,
+                highestFormat,
+                retained,
+                bucketKey,
+                absences);
+    }
+
+    Member absentAgain() {
+        return new Member(
+                name,
+                role,
+                zone,
+                backend,
+                address,
+                http,
+                incarnation,
+                liveness,
+                format,
+                retained,
+                bucketKey,
+                absences + 1);
     }
 
     Member retain() {
-        return new Member(name, role, zone, backend, address, http, incarnation, liveness, format, true, bucketKey);
+        return new Member(
+                name, role, zone, backend, address, http, incarnation, liveness, format, true, bucketKey, absences);
     }
 
     /** @param accessKey null if credentials are found the usual AWS ways */
     public Member usingBucketKey(@Nullable String accessKey) {
         long hash = 2L * Objects.hashCode(accessKey) + 1;
-        return new Member(name, role, zone, backend, address, http, incarnation, liveness, format, retained, hash);
+        return new Member(
+                name, role, zone, backend, address, http, incarnation, liveness, format, retained, hash, absences);
     }
 }

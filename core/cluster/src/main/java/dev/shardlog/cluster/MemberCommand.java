@@ -39,7 +39,9 @@ public sealed interface MemberCommand extends Command {
         public void applyTo(Draft draft) {
             Member member = draft.before.members().get(name);
             if (member != null && member.incarnation() == incarnation && member.liveness() != Liveness.LOST) {
-                draft.members().put(name, member.with(incarnation, liveness));
+                Member judged = member.with(incarnation, liveness);
+                boolean counts = member.role() == Role.BROKER && liveness == Liveness.DOWN && !draft.replaysOldLog();
+                draft.members().put(name, counts ? judged.absentAgain() : judged);
                 Roster.retainIfLost(draft, name);
                 draft.note(0, "declared " + name + " " + liveness.name().toLowerCase(Locale.ROOT));
                 if (member.role() == Role.WRITER) {
@@ -78,7 +80,7 @@ public sealed interface MemberCommand extends Command {
             return member.role() == Role.OBJECT_LOG
                     ? state.isLastWayToSegments(member)
                             || state.segmentsOn(name).anyMatch(segment -> segment.end() == null)
-                    : state.segmentsOn(name).findAny().isPresent();
+                    : state.segmentsNeeding(member).findAny().isPresent();
         }
     }
 

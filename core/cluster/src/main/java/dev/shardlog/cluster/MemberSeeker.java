@@ -1,6 +1,7 @@
 package dev.shardlog.cluster;
 
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Hedge;
@@ -87,16 +88,22 @@ final class MemberSeeker {
     }
 
     /** See {@link Metadata#askMembers}. */
-    <R> CompletableFuture<List<R>> callAll(Request<R> request) {
+    <R> CompletableFuture<List<R>> callAll(Request<R> request, Duration grace) {
         CompletableFuture<List<R>> result = new CompletableFuture<>();
         List<R> answers = new ArrayList<>();
         int majority = members.size() / 2 + 1;
-        List<CompletableFuture<Boolean>> calls = members.stream()
+        Runnable enough = () -> result.complete(List.copyOf(answers));
+        List<CompletableFuture<Done>> calls = members.stream()
                 .map(member -> network.call(
                                 member, request, timings.metadataCall().dividedBy(4))
                         .thenApply(answer -> {
                             answers.add(answer);
-                            return answers.size() == majority && result.complete(List.copyOf(answers));
+                            if (answers.size() == majority && grace.isZero()) {
+                                enough.run();
+                            } else if (answers.size() == majority) {
+                                loop.schedule(grace, enough);
+                            }
+                            return Done.DONE;
                         }))
                 .toList();
         loop.after(Futures.all(calls), () -> {

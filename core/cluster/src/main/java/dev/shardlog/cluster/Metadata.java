@@ -54,10 +54,10 @@ public interface Metadata {
     CompletableFuture<Map<String, Condition>> conditions();
 
     /**
-     * Sends a request to every member. It gives the answers once a majority has answered, or all that will, and fails
-     * transiently if none does. It needs no leader.
+     * Sends a request to every member. It gives the answers {@code grace} after a majority has answered, or once all have
+     * that will, and fails transiently if none does. It needs no leader.
      */
-    <R> CompletableFuture<List<R>> askMembers(Request<R> request);
+    <R> CompletableFuture<List<R>> askMembers(Request<R> request, Duration grace);
 
     /** The address of the metadata member of this name. It needs no leader, and no copy of the state. */
     default CompletableFuture<Optional<Address>> locate(String member) {

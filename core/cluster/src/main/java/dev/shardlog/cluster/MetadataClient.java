@@ -204,8 +204,8 @@ public final class MetadataClient implements Metadata {
     }
 
     @Override
-    public <R> CompletableFuture<List<R>> askMembers(Request<R> request) {
-        return seeker.callAll(request);
+    public <R> CompletableFuture<List<R>> askMembers(Request<R> request, Duration grace) {
+        return seeker.callAll(request, grace);
     }
 
     /** What each member that is not at work waits for, in words for an operator. It needs no leader, and never fails. */

@@ -77,6 +77,9 @@ public interface Registry {
     /** Calls the listener on the loop whenever any answer here may have changed. */
     void onChange(Runnable listener);
 
+    /** How often the latest run of a server has been judged down. A node that was cut off may hear of that only once it is up again. */
+    int absences(String server);
+
     /** Records other holders for an ended segment, unless its holders are no longer {@code from}. */
     CompletableFuture<Done> relocate(SegmentId segment, Placement from, Placement to);
 

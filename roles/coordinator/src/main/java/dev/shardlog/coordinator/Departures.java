@@ -40,7 +40,7 @@ final class Departures {
     private static Optional<String> burden(Member member, ClusterState state) {
         String name = member.name();
         return switch (member.role()) {
-            case BROKER -> counted(state.segmentsOn(name).count(), "segments");
+            case BROKER -> counted(state.segmentsNeeding(member).count(), "segments");
             case WRITER -> counted(shards(state, shard -> shard.owner().equals(name)), "shards");
             case INDEXER ->
                 counted(

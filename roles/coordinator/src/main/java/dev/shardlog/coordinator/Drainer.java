@@ -6,6 +6,7 @@ import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.CopyCommand;
+import dev.shardlog.cluster.FreeSpace;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
@@ -16,13 +17,18 @@ import dev.shardlog.log.SegmentCopy;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.MemoryQueue;
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Moves a draining backend's ended segments elsewhere, oldest first. Each copy gets an id of its own and replaces its
@@ -34,6 +40,8 @@ final class Drainer {
 
     private static final int HELD_BYTES = 40 << 20;
 
+    private static final Duration MEASURE_EVERY = Duration.ofSeconds(1);
+
     private final Loop loop;
     private final MemoryQueue memory;
     private final String name;
@@ -42,12 +50,19 @@ final class Drainer {
     private final Set<Integer> copying = new HashSet<>();
     private String trouble = "";
 
+    /** The targets that had room for their drains when they were last measured. */
+    private Set<String> roomy = Set.of();
+
+    /** Shards take turns, so that some whose copies keep failing hold up no others. */
+    private int nextShard;
+
     Drainer(Loop loop, String name, Metadata metadata, Function<String, Backend> backends) {
         this.loop = loop;
         this.memory = new MemoryQueue(loop, HELD_BYTES);
         this.name = name;
         this.metadata = metadata;
         this.backends = backends;
+        loop.every(MEASURE_EVERY, this::measureRoom);
     }
 
     /** Ends the drain of a backend that holds nothing more, or that shards have been ordered back to. */
@@ -59,21 +74,42 @@ final class Drainer {
     }
 
     void run() {
-        if (!isFirst()) {
+        ClusterState state = metadata.state();
+        if (roomy.isEmpty() || !isFirst()) {
             return;
         }
-        ClusterState state = metadata.state();
-        for (BackendSpec spec : state.backends().values()) {
-            BackendSpec.Drain drain = spec.drain();
-            for (int shard = 0; drain != null && shard < state.shards().size() && copying.size() < AT_ONCE; shard++) {
-                Chain chain = state.shard(shard).chain();
-                chain.segments().stream()
-                        .filter(segment ->
-                                segment.end() != null && segment.backend().equals(spec.name()))
-                        .findFirst()
-                        .ifPresent(segment -> start(segment, chain.copies(), drain));
+        for (int turn = 0; turn < state.shards().size() && copying.size() < AT_ONCE; turn++) {
+            Chain chain = state.shard(nextShard).chain();
+            nextShard = (nextShard + 1) % state.shards().size();
+            for (BackendSpec spec : state.backends().values()) {
+                BackendSpec.Drain drain = spec.drain();
+                if (drain != null && roomy.contains(drain.to())) {
+                    chain.segments().stream()
+                            .filter(segment ->
+                                    segment.end() != null && segment.backend().equals(spec.name()))
+                            .findFirst()
+                            .ifPresent(segment -> start(segment, chain.copies(), drain));
+                }
             }
         }
+    }
+
+    /** A drain that filled its target would stop the shards that write there. */
+    private void measureRoom() {
+        List<String> targets = metadata.state().backends().values().stream()
+                .flatMap(spec -> Stream.ofNullable(spec.drain()))
+                .map(BackendSpec.Drain::to)
+                .toList();
+        if (targets.isEmpty()) {
+            roomy = Set.of();
+            return;
+        }
+        loop.detach(metadata.conditions().thenAccept(conditions -> {
+            roomy = new HashSet<>();
+            targets.forEach(target -> FreeSpace.lackingForDrains(metadata.state(), conditions, target)
+                    .ifPresentOrElse(room -> trouble = room, () -> roomy.add(target)));
+            run();
+        }));
     }
 
     /** Why the last attempt failed, while there is something to drain; otherwise empty. */
@@ -109,7 +145,7 @@ final class Drainer {
             loop.when(
                     metadata.commit(new CopyCommand.BeginCopy(id))
                             .thenCompose(granted -> SegmentCopy.run(loop, memory, backends, segment, id, to, rate))
-                            .thenCompose(copied -> metadata.commit(new CopyCommand.AdoptCopy(segment.id(), id, to))),
+                            .thenCompose(copied -> adopt(segment, id, to, to.placement())),
                     adopted -> {
                         trouble = "";
                         copying.remove(shard);
@@ -120,5 +156,40 @@ final class Drainer {
                         copying.remove(shard);
                     });
         }
+    }
+
+    /**
+     * A broker that has restarted may have lost what it confirmed, so the metadata refuses the copy. It is then sealed and
+     * counted, which gives each block its second copy again, and offered in the name of the runs that were there for that.
+     */
+    private CompletableFuture<ClusterState> adopt(Segment original, SegmentId copy, Destination to, Placement runs) {
+        return metadata.commit(new CopyCommand.AdoptCopy(original.id(), copy, new Destination(to.backend(), runs)))
+                .exceptionallyCompose(error -> {
+                    Placement latest = latestRuns(runs);
+                    if (Failure.of(error).kind() != Failure.Kind.CONFLICT || latest.equals(runs)) {
+                        throw Failure.of(error);
+                    }
+                    return backends.apply(to.backend())
+                            .loglet(copy, to.placement())
+                            .findTail()
+                            .thenCompose(tail -> {
+                                if (tail != requireNonNull(original.end()).length()) {
+                                    throw Failure.conflict("brokers have lost a part of it");
+                                }
+                                return adopt(original, copy, to, latest);
+                            });
+                });
+    }
+
+    private Placement latestRuns(Placement placement) {
+        ClusterState state = metadata.state();
+        return new Placement(placement.holders().stream()
+                .map(holder -> {
+                    Member member = state.members().get(holder.name());
+                    return member == null || member.role() != Role.BROKER || state.hasLeft(holder.name())
+                            ? holder
+                            : new Placement.Holder(holder.name(), member.incarnation());
+                })
+                .toList());
     }
 }

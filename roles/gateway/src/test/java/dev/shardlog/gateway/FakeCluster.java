@@ -208,7 +208,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
-    public <R> CompletableFuture<List<R>> askMembers(Request<R> request) {
+    public <R> CompletableFuture<List<R>> askMembers(Request<R> request, Duration grace) {
         return CompletableFuture.failedFuture(Failure.unknown("it has no members"));
     }
 

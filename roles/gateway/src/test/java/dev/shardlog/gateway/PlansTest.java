@@ -190,4 +190,20 @@ class PlansTest {
             assertThat(served.api.plans().join().plans().getLast().state()).isEqualTo("paused");
         }
     }
+
+    @Test
+    void aDrainThatCannotFitIsRefused() {
+        served.change(cluster -> {
+            cluster.apply(new OrderCommand.Switch(0, "objects", cluster.state.shardNumbers()));
+            cluster.apply(new OrderCommand.Clear(1, cluster.state.shardNumbers()));
+            cluster.state.shardNumbers().forEach(shard -> cluster.cut(shard, "objects"));
+        });
+        String path = "/_log/backends/brokers/_drain";
+        String drain = "{\"to\": \"objects\", \"bytes_per_second\": 1000}";
+        report("object-store-1", Map.of("free_bytes", 4000L));
+        assertThat(served.send("PUT", path, drain).text()).contains("the drain needs 1 MiB of room on 'objects'");
+
+        report("object-store-1", Map.of("free_bytes", 5000L));
+        assertThat(served.send("PUT", path, drain).status()).isEqualTo(200);
+    }
 }

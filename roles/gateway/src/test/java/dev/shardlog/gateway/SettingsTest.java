@@ -46,6 +46,7 @@ final class SettingsTest {
                                 Liveness.UP,
                                 format,
                                 false,
+                                0,
                                 0),
                         old.incarnation()));
             });

@@ -73,7 +73,7 @@ final class FakeMetadata implements Metadata {
     }
 
     @Override
-    public <R> CompletableFuture<List<R>> askMembers(Request<R> request) {
+    public <R> CompletableFuture<List<R>> askMembers(Request<R> request, Duration grace) {
         return CompletableFuture.failedFuture(Failure.unknown("it has no members"));
     }
 

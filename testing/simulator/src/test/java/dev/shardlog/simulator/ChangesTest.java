@@ -16,7 +16,6 @@ import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -101,7 +100,6 @@ class ChangesTest {
     }
 
     @Test
-    @KnownBug(id = "hang-12", failsWith = "history that is left to drain")
     void aDrainEndsWhileOneBrokerKeepsRestarting() {
         Scene scene = loaded(OBJECTS);
         scene.switchTo(BROKERS);
@@ -118,6 +116,58 @@ class ChangesTest {
         assertThat(scene.cluster.state().isInUse(OBJECTS))
                 .as("history that is left to drain")
                 .isFalse();
+    }
+
+    @Test
+    void aDrainKeepsItsOriginalWhileACopyIsOnOneBroker() {
+        Scene scene = loaded(OBJECTS);
+        scene.switchTo(BROKERS);
+        Wires.Rule adoptions = scene.world
+                .wires()
+                .hold(message -> message.request() instanceof MetadataProtocol.CommitCommand commit
+                        && commit.command() instanceof CopyCommand.AdoptCopy);
+        Wires.Rule missed = scene.world
+                .wires()
+                .drop(scene.between("coordinator-1", "broker-3", false)
+                        .and(message ->
+                                message.request().getClass().getSimpleName().equals("AppendBlocks")));
+        SimDisk old = scene.cluster.node("broker-1").disk().copy();
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 30)));
+        scene.until("the copies are made", () -> adoptions.hits() >= 4);
+        scene.cluster.node("broker-1").kill();
+        scene.cluster.start("broker-1", old);
+        scene.runMillis(500);
+        Wires.Rule noRefill = scene.world
+                .wires()
+                .drop(message ->
+                        message.from().startsWith("broker") && message.to().startsWith("broker"));
+        adoptions.lift();
+        scene.until("it is drained", () -> !scene.cluster.state().isInUse(OBJECTS));
+
+        scene.cluster.node("broker-2").kill();
+        scene.cluster.start("broker-2", new SimDisk(scene.world.random()));
+        missed.lift();
+        noRefill.lift();
+        assertThat(scene.verify()).isGreaterThan(1000);
+    }
+
+    @Test
+    void shardsWhoseCopiesKeepFailingHoldUpNoOthers() {
+        Scene scene = new Scene(10, BROKERS);
+        IntStream.range(0, 10).forEach(shard -> scene.call(shard).await());
+        scene.switchTo(OBJECTS);
+        scene.world
+                .wires()
+                .drop(message -> message.request() instanceof MetadataProtocol.CommitCommand commit
+                        && commit.command() instanceof CopyCommand.AdoptCopy adopt
+                        && adopt.segment().shard() < 8);
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(BROKERS, OBJECTS, 1 << 20)));
+        scene.until(
+                "the last shard is drained",
+                () -> scene.shard(9)
+                        .chain()
+                        .kept()
+                        .noneMatch(segment -> segment.backend().equals(BROKERS)));
     }
 
     @Test

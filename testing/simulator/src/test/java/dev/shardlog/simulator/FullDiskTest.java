@@ -4,6 +4,7 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Holdback;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -73,5 +75,25 @@ class FullDiskTest {
         assertThat(scene.verify()).isEqualTo(writes.size());
         assertThat(scene.open(0).backend()).isEqualTo(BROKERS);
         assertThat(areFull()).isFalse();
+    }
+
+    @Test
+    void aDrainWaitsForRoomAndLeavesItsTargetWritable() {
+        scene.switchTo(OBJECTS);
+        IntStream.range(0, 40).forEach(more -> scene.world.await(write(0, CAPACITY_BYTES / 30)));
+        scene.switchTo(BROKERS);
+        brokers.forEach(name -> scene.cluster.node(name).disk().setCapacity(CAPACITY_BYTES));
+        scene.runMillis(3000);
+
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
+        for (int step = 0; step < 100; step++) {
+            scene.runMillis(100);
+            assertThat(areFull()).as("the drain has filled its target").isFalse();
+        }
+        assertThat(scene.cluster.condition("coordinator-1").waitingFor()).contains("room on 'brokers'");
+
+        brokers.forEach(name -> scene.cluster.node(name).disk().setCapacity(10L * CAPACITY_BYTES));
+        scene.until("it is drained", () -> !scene.cluster.state().isInUse(OBJECTS));
+        assertThat(scene.verify()).isEqualTo(40);
     }
 }

@@ -86,6 +86,29 @@ class LostTailTest {
     }
 
     @Test
+    void aLoneMemberIsAWitnessThoughItAnswersLast() {
+        Scene scene = scene(0);
+        scene.call(0).await();
+        String witness = scene.cluster.names(Role.METADATA).stream()
+                .filter(name -> !name.equals(scene.cluster.leader()))
+                .findFirst()
+                .orElseThrow();
+        Wires.Rule silence = scene.world
+                .wires()
+                .drop(message -> message.from().startsWith("object-log")
+                        && !message.to().equals(witness)
+                        && (message.request() instanceof StoredTails.Vouch
+                                || message.request() instanceof MetadataProtocol.CommitCommand));
+        Map<String, byte[]> lost = writeAndLose(scene, () -> scene.call(0).await());
+        silence.lift();
+        scene.world
+                .wires()
+                .setExtraDelay(message -> Duration.ofMillis(
+                        message.from().equals(witness) && message.request() instanceof StoredTails.Ask ? 50 : 0));
+        assertWaitsUntilItIsBack(scene, lost, "was stored up to");
+    }
+
+    @Test
     void anIndexerIsAWitnessWhereTheMetadataIsNone() {
         Scene scene = scene(1);
         Http http = new Http(scene.cluster, "shopper");

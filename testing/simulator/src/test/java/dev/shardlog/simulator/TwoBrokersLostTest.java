@@ -3,19 +3,25 @@ package dev.shardlog.simulator;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.reader.Fetch;
+import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With two of a shard's brokers declared lost, it goes on from the third's end unless someone has seen more. */
 class TwoBrokersLostTest {
@@ -35,12 +41,15 @@ class TwoBrokersLostTest {
         return cut;
     }
 
-    private void loseTwoBrokers() {
+    /** Returns those that take their places. */
+    private List<String> loseTwoBrokers() {
         List<String> lost = List.of("broker-1", "broker-2");
         lost.forEach(name -> scene.cluster.node(name).kill());
         lost.forEach(name -> commit(new MemberCommand.Judge(
                 name, scene.cluster.state().members().get(name).incarnation(), Liveness.LOST)));
-        lost.forEach(name -> scene.cluster.add(Role.BROKER, BROKERS));
+        return lost.stream()
+                .map(name -> scene.cluster.add(Role.BROKER, BROKERS))
+                .toList();
     }
 
     private void assertWaitsUntilADiskIsBack(String because) {
@@ -66,6 +75,62 @@ class TwoBrokersLostTest {
 
         scene.awaitTakeover(0, first);
         assertThat(scene.open(0).start()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itWaitsIfTheThirdWasCutOff(boolean hearsOfItOnlyAfterwards) {
+        List.of(0, 1, 2).forEach(write -> scene.call(0).await());
+        scene.runMillis(100);
+        Wires.Rule cut = scene.world.wires().isolate("broker-3");
+        scene.call(0).await();
+        scene.cluster.node(first).kill();
+        List.of("broker-1", "broker-2").forEach(name -> scene.cluster.node(name).kill());
+        scene.runMillis(5000);
+        Wires.Rule deaf = scene.world
+                .wires()
+                .drop(message -> hearsOfItOnlyAfterwards
+                        && message.from().equals("broker-3")
+                        && !(message.request() instanceof MetadataProtocol.NodeHeartbeat));
+        cut.lift();
+        scene.until(
+                "it is up",
+                () -> scene.cluster.state().members().get("broker-3").up());
+        deaf.lift();
+        loseTwoBrokers();
+
+        scene.runMillis(20_000);
+        assertThat(scene.shard(0).isOpen()).as("the shard has opened short").isFalse();
+        assertThat(scene.cluster.condition(scene.owner(0)).waitingFor()).contains("cut off");
+    }
+
+    @Test
+    void aSpareThatMayHaveATakeoversCopyStaysUntilTheSegmentHasMoved() {
+        scene.call(0).await();
+        scene.runMillis(100);
+        scene.cluster.node(first).kill();
+        Wires.Rule unmoved = scene.world
+                .wires()
+                .drop(message -> message.request() instanceof MetadataProtocol.CommitCommand commit
+                        && commit.command() instanceof ChainCommand.Relocate relocate
+                        && relocate.from().names("broker-1"));
+        List<String> spares = loseTwoBrokers();
+        scene.awaitTakeover(0, first);
+        IntStream.range(0, 3).forEach(added -> scene.cluster.add(Role.BROKER, BROKERS));
+        scene.runMillis(3000);
+
+        spares.forEach(name -> commit(new MemberCommand.Dismiss(name)));
+        scene.runMillis(15_000);
+        scene.cluster.turnOffRemoved();
+
+        scene.cluster.node("broker-3").kill();
+        unmoved.lift();
+        scene.cluster.start("broker-3", new SimDisk(scene.world.random()));
+        scene.cluster.reboot(first);
+        scene.until("they have left", () -> spares.stream().allMatch(scene.cluster.state()::hasLeft));
+        scene.cluster.turnOffRemoved();
+        List.of("broker-1", "broker-2").forEach(name -> commit(new MemberCommand.Dismiss(name)));
+        assertThat(scene.verify()).isEqualTo(1);
     }
 
     @Test

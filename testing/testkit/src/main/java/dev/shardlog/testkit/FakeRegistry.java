@@ -264,6 +264,11 @@ public final class FakeRegistry {
         }
 
         @Override
+        public int absences(String server) {
+            return 0;
+        }
+
+        @Override
         public CompletableFuture<Done> vouch(Map<SegmentId, Long> tails) {
             return call(() -> {
                 tails.forEach((segment, tail) -> vouched.merge(segment, tail, Math::max));

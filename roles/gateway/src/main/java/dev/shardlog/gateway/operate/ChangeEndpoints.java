@@ -7,6 +7,7 @@ import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.CopyCommand;
+import dev.shardlog.cluster.FreeSpace;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.Surveyor;
@@ -15,8 +16,10 @@ import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.log.Segment;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Offload;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes orders that change what the cluster is made of. The coordinator carries them out. */
@@ -42,9 +45,18 @@ public final class ChangeEndpoints {
 
     public CompletableFuture<Reply> startDrain(ApiCall call) {
         JsonBody body = JsonBody.parse(call.body(), "to", "bytes_per_second");
-        return order(
-                call,
-                new CopyCommand.StartDrain(call.variable("backend"), body.text("to"), body.number("bytes_per_second")));
+        CopyCommand.StartDrain drain =
+                new CopyCommand.StartDrain(call.variable("backend"), body.text("to"), body.number("bytes_per_second"));
+        return surveyor.synced()
+                .thenAcceptBoth(surveyor.conditions(), (state, conditions) -> {
+                    if (!state.backend(drain.backend()).drainsTo(drain.to())) {
+                        FreeSpace.lackingForDrains(state.apply(drain), conditions.orElse(Map.of()), drain.to())
+                                .ifPresent(room -> {
+                                    throw Failure.conflict("the drain needs " + room);
+                                });
+                    }
+                })
+                .thenCompose(fits -> order(call, drain));
     }
 
     /** It commits even if there is no drain, which stops an order that timed out and is still on its way. */
@@ -73,10 +85,7 @@ public final class ChangeEndpoints {
                 spec.servedBy().label(),
                 spec.excluded(),
                 held.size(),
-                held.stream()
-                        .mapToLong(segment ->
-                                segment.end() == null ? 0 : segment.end().bytes())
-                        .sum(),
+                state.endedBytesOn(spec.name()),
                 spec.drain() == null ? null : spec.drain().to());
     }
 }

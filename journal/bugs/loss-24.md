@@ -1,0 +1,16 @@
+# loss-24: a broker that was cut off did not hear of it
+
+**Found by** reading (a model), as a suspicion. It was reproduced in the simulator, and not on real processes.
+
+**How it showed.** The third broker was cut off, and missed an acknowledged write. The writer died, and the other two brokers were declared lost. The shard went on from the third's end and gave the position again, although the manual says that it waits if the third was judged down.
+
+**Cause.** A broker looked for a state that showed it down. If its heartbeat made it up again before it had fetched the metadata, both changes came at once.
+
+**Fix.** A broker's row counts how often its run was judged down, and `Lapses` watches that count. Counting every loss of touch with the metadata would have needed no new field, but any election would then hold such a takeover for good.
+The other roles act on being lost or on an epoch, which do not change back.
+
+**Test.** `TwoBrokersLostTest.itWaitsIfTheThirdWasCutOff`; its second case fails without the fix.
+
+**Cost.** One number in the row, which reads as 0 from old data.
+
+**Left.** A third broker that only the writer could not reach, for under 3 s, looks like one that missed nothing. If every witness is gone too, `declare-lost` gives that write up, and says so.
