@@ -54,6 +54,6 @@ public record FreeSpace(Map<String, Long> byNode) {
         }
         return byNode.size() <= COPIES
                 ? Collections.min(byNode.values())
-                : byNode.values().stream().mapToLong(free -> free / COPIES).sum();
+                : (long) (byNode.values().stream().mapToDouble(free -> free).sum() / COPIES);
     }
 }
