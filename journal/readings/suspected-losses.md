@@ -15,3 +15,12 @@ Suspicions that readings had left untried. Each was forced in the simulator or a
 | An `_append` goes on after a stall and a hang-up | A pause of 0.6 s | It overwrote a later write: [loss-1](../bugs/loss-1.md) |
 | A late mapping or commit undoes a refused order | After a deletion that found nothing | Nothing was undone. The manual said too much, and is corrected |
 | A drain fills its target | 4 MiB into disks of 3 | It did: [hang-18](../bugs/hang-18.md) |
+
+## Suspected guards
+
+| Suspicion | Result |
+|---|---|
+| A rejection's reason shows stored values to a `write` token | It did, for `add`: [crash-10](../bugs/crash-10.md) |
+| `add` brings back an old token or key | Read, not run. It copies the secrets of the node that it is modelled on, and signs with the folder's `ca.key`. A folder that the operator left out of a change passes its old ones on, and nothing checks that. Unchanged |
+| A `read` token stops cleanup with a consumer; a node that is cut off takes a revoked token | Read, not run. The manual says both, health names the consumer, and an operator can drop it. Unchanged |
+| A read of a position that never existed holds a takeover | Only with two brokers declared lost, until the shard's owner restarts. `TwoBrokersLostTest` shows it. Unchanged |

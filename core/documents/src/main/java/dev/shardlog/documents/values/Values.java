@@ -10,6 +10,7 @@ import java.math.RoundingMode;
  * kind of range serves them all. Text that does not fit is a {@link Failure} of kind {@code INVALID}.
  */
 public final class Values {
+    private static final String SHOWN = ", not [";
     private static final int MAX_DIGITS = 1000;
 
     private Values() {}
@@ -110,6 +111,12 @@ public final class Values {
 
     static Failure misfit(String path, String expected, String text) {
         String shown = text.length() > 60 ? text.substring(0, 60) + "..." : text;
-        return Failure.invalid("[" + path + "] needs a " + expected + ", not [" + shown + "]");
+        return Failure.invalid("[" + path + "] needs a " + expected + SHOWN + shown + "]");
+    }
+
+    /** The same failure without the text that did not fit, for one who may not read that. */
+    public static Failure withoutText(Failure misfit) {
+        String message = misfit.getMessage();
+        return message.contains(SHOWN) ? Failure.invalid(message.substring(0, message.lastIndexOf(SHOWN))) : misfit;
     }
 }

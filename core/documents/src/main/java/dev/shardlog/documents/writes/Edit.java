@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.Values;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
@@ -28,7 +29,7 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
         byte[] doc = record.write().doc();
         Edit edit = old == null
                 ? new Edit(doc, doc, DocumentWalker.check(mapping, doc, record.rules()))
-                : patch(mapping, record, conditions, old);
+                : patchDiscreetly(mapping, record, conditions, old);
         if (edit.source != null && edit.source.length > Limits.DOCUMENT_BYTES) {
             throw Failure.invalid("the document would pass the limit of " + Limits.DOCUMENT_BYTES + " bytes");
         }
@@ -59,6 +60,16 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
                         && Cut.placeholders(edit.source) == Cut.placeholders(before)
                 ? edit.source
                 : null;
+    }
+
+    /** A sum that does not fit would tell the stored number to whoever may write. */
+    private static Edit patchDiscreetly(
+            Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte[] old) {
+        try {
+            return patch(mapping, record, conditions, old);
+        } catch (Failure refused) {
+            throw record.write().op() == Op.ADD ? Values.withoutText(refused) : refused;
+        }
     }
 
     private static Edit patch(Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte[] old) {

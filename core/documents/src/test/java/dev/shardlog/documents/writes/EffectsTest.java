@@ -275,4 +275,19 @@ class EffectsTest {
         shard.notes.save();
         assertThat(shard.stored).containsOnlyKeys("shop/a");
     }
+
+    /** A token that may only write can ask for the reason. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'pay':51234.5}        | {'pay':1e400}
+            {'pay':{'net':51234.5}} | {'pay.net':1e400}
+            """)
+    void theReasonForARejectedAddShowsNoStoredNumber(String stored, String amounts) throws IOException {
+        shard.apply(write(Op.UPSERT, "a", stored));
+
+        assertThat(shard.apply(write(Op.ADD, "a", amounts)).reason())
+                .startsWith("[pay")
+                .contains("needs a")
+                .doesNotContain("not [");
+    }
 }
