@@ -1,11 +1,27 @@
 # hang-7: more waits for the metadata than is promised
 
-**Open. No fix was tried.**
+**Open in part;** the end says which.
 
 **Found by** the testers of the record of requests and of leads (models).
 
-**How it shows.** Without metadata, a roll that was due stops consumers, and one new field fails every document write of its shard.
+**How it showed.** Without metadata, a roll that was due stopped consumers, and one new field failed every document write of its shard.
 
-**Cause.** A link in flight holds back `ShardLog.mark`. `Applier.apply` applies a shard in order, and waits at the new field.
+**Causes.** A writer took 1.5 s to notice an outage, and rolled meanwhile. Writes past a link that has not committed lie in no known segment, so `ShardLog.mark` stays there.
+And `Applier` applies a shard in order, so all writes wait behind one whose field has no type yet.
 
-**Test,** expected to fail: `MetadataOutageTest.consumersGoOnPastARollThatWasDue`.
+**Fix.** A writer reads the metadata just before each round of rolls, so only an outage that begins within that one commit catches one.
+A node that hears no metadata keeps a document request with a new field or index out of the log, until the metadata answers or its time is up.
+
+**Tests.** `MetadataOutageTest.noRollBeginsInTheFirstMomentsOfAnOutage` and `aDocumentWithANewFieldWaitsOutsideTheLog`.
+
+**Cost,** unmeasured. One read for each round of rolls. A bulk with one new field gets 503 as a whole, also from a node that alone is cut off.
+
+## What is left
+
+Each has a test in `MetadataOutageTest` that is expected to fail.
+
+**A link whose commit is in doubt** still holds up its shard's consumers. A record names its segment, and that is the new one if the link has committed, and perhaps the old one if not. Naming either would trade the wait for a wrong answer.
+Ending it needs a roll that is announced in one commit and then needs no other, which changes readers, takeovers and the model. That was not tried.
+
+**A new field that is in the log** still stops its shard's other indexes: one from `_append` or the Java client, or from the first 1.5 s of an outage. Refusing those would stop a log that promises to take writes.
+Applying other indexes meanwhile needs a position for each index in checkpoints, snapshots and shared segments. That was not tried.

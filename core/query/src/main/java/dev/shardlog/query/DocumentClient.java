@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Document;
+import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.WriteRules;
@@ -95,6 +96,21 @@ public final class DocumentClient {
     /** The latest state that this node has. It fails if the cluster keeps no documents. */
     public CompletableFuture<ClusterState> stateForWriting() {
         return access.begin();
+    }
+
+    /** Whether this node has lately heard from a leader of the metadata. */
+    public boolean hearsMetadata() {
+        return access.metadata.reachable();
+    }
+
+    /** Whether a document has a field, or an index, that this state lacks. Any thread may call. */
+    public boolean needsGrowth(ClusterState state, String index, byte[] doc) {
+        return Effects.needsGrowth(access.mappings.find(state, Names.presentScope(state, index)), doc);
+    }
+
+    /** Completes once the metadata answers, or fails transiently. */
+    public CompletableFuture<ClusterState> awaitMetadata(Duration patience) {
+        return access.loop.within(patience, "the metadata", access.persist(patience, access.metadata::sync));
     }
 
     /** What these acknowledged writes did, in order. Those that no replica tells of in time are {@link Outcome#FORGOTTEN}. */

@@ -55,6 +55,10 @@ final class SegmentPolicy {
     private final WriterTuning tuning;
     private final Runnable steerSoon;
     private final CheckpointPacer pacer;
+    private boolean askingMetadata;
+
+    /** Whether the metadata has answered since the last round. */
+    private boolean metadataAnswered;
 
     SegmentPolicy(
             Loop loop,
@@ -125,6 +129,7 @@ final class SegmentPolicy {
                 steer(shard, log, shards.size());
             }
         }
+        metadataAnswered = false;
     }
 
     private void steer(OwnedShard owned, ShardLog log, int among) {
@@ -155,11 +160,26 @@ final class SegmentPolicy {
                     && !log.current().isBroken()
                     && (log.current().lacksCopy() || isDueToRoll(log))
                     && metadata.reachable()
+                    && mayRoll()
                     && pacer.admits()) {
                 log.roll();
                 pacer.count(log);
             }
         }
+    }
+
+    /** A link that meets an outage holds up the shard's consumers, and an outage takes a while to show. So it asks first. */
+    private boolean mayRoll() {
+        if (!metadataAnswered && !askingMetadata) {
+            askingMetadata = true;
+            loop.after(
+                    metadata.sync().thenRun(() -> {
+                        metadataAnswered = true;
+                        steerSoon.run();
+                    }),
+                    () -> askingMetadata = false);
+        }
+        return metadataAnswered;
     }
 
     /** Whether writes would wait longer by staying than by moving to a cold place. */

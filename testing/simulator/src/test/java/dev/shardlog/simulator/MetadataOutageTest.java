@@ -4,9 +4,15 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
+import dev.shardlog.log.Segment;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.testkit.KnownBug;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A whole cluster whose metadata store has no majority. */
 class MetadataOutageTest {
@@ -33,5 +39,77 @@ class MetadataOutageTest {
         assertThat(consumer.hasReached(Map.of(0, tail)))
                 .as("the consumer has every acknowledged write")
                 .isTrue();
+    }
+
+    @Test
+    void noRollBeginsInTheFirstMomentsOfAnOutage() {
+        SimConsumer consumer = scene.clients.consumer("reader", true).follow();
+        long[] rolledNs = new long[2];
+        for (int roll = 0; roll < rolledNs.length; roll++) {
+            Segment open = scene.open(0);
+            scene.call(0).await();
+            scene.until("a roll", () -> !scene.open(0).id().equals(open.id()));
+            rolledNs[roll] = scene.world.nowNs();
+        }
+        scene.call(0).await();
+        scene.world.runFor(Duration.ofNanos(2 * rolledNs[1] - rolledNs[0] - scene.world.nowNs())
+                .minusMillis(200));
+        scene.cluster
+                .names(Role.METADATA)
+                .forEach(name -> scene.cluster.node(name).kill());
+        scene.runMillis(2000);
+
+        long tail = scene.call(0).await().position() + 1;
+        scene.until("the consumer has every write", () -> consumer.hasReached(Map.of(0, tail)));
+    }
+
+    /** Has a shop with an indexer lose its metadata store, and returns its client. */
+    private static Http shopWithoutMetadata(Scene shop) {
+        Http http = new Http(shop.cluster, "shopper");
+        http.await("PUT /products/_doc/1", "{\"stock\":1}");
+        http.await("PUT /events/_doc/1", "{\"known\":1}");
+        shop.cluster.node("metadata-1").kill();
+        shop.runMillis(2000);
+        return http;
+    }
+
+    private static Scene shop() {
+        return new Scene(1, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 1, Duration.ofHours(1)), BROKERS);
+    }
+
+    private static CompletableFuture<Integer> status(Http http, String route, String body) {
+        CompletableFuture<Integer> status = new CompletableFuture<>();
+        http.send(route, body, answer -> status.complete(answer.status()));
+        return status;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PUT /events/_doc/2", "PUT /absent/_doc/2"})
+    void aDocumentWithANewFieldWaitsOutsideTheLog(String route) {
+        Scene shop = shop();
+        Http http = shopWithoutMetadata(shop);
+        CompletableFuture<Integer> refused = status(http, route, "{\"unknown\":1}");
+        shop.runMillis(1000);
+
+        assertThat(shop.world.await(status(http, "PUT /products/_doc/1", "{\"stock\":2}")))
+                .isEqualTo(200);
+        assertThat(shop.world.await(refused)).isEqualTo(503);
+        CompletableFuture<Integer> held = status(http, route, "{\"unknown\":1}");
+        shop.runMillis(1000);
+        shop.cluster.reboot("metadata-1");
+        assertThat(shop.world.await(held)).isEqualTo(201);
+    }
+
+    @Test
+    @KnownBug(id = "hang-7", failsWith = "a write of known fields")
+    void anAppendWithANewFieldHoldsUpNoOtherIndex() {
+        Scene shop = shop();
+        Http http = shopWithoutMetadata(shop);
+        http.await("POST /events/_append", """
+                {"producer":"%s","sequence":1,"writes":[{"op":"upsert","id":"2","doc":{"unknown":1}}]}""".formatted(ProducerId.issue(shop.app)));
+
+        assertThat(shop.world.await(status(http, "PUT /products/_doc/1", "{\"stock\":2}")))
+                .as("a write of known fields")
+                .isEqualTo(200);
     }
 }

@@ -49,6 +49,12 @@ public final class Effects {
         return proposal == null ? null : proposal.command();
     }
 
+    /** Whether a document that is logged now would wait for the metadata to make its index, or one of its fields. */
+    public static boolean needsGrowth(@Nullable Mapping mapping, byte[] doc) {
+        return mapping == null
+                || !Proposal.missing(mapping, doc, LogRecord.LATEST_RULES).isEmpty();
+    }
+
     public ShardEffects of(Notes notes) {
         return new ShardEffects(notes);
     }

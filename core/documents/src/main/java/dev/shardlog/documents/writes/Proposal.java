@@ -77,7 +77,7 @@ final class Proposal {
         return null;
     }
 
-    private static Map<String, Field> missing(Mapping mapping, byte[] json, int rules) {
+    static Map<String, Field> missing(Mapping mapping, byte[] json, int rules) {
         try {
             return Verdicts.ofRecord(() -> DocumentWalker.check(mapping, json, rules));
         } catch (Failure rejectedInItsTurn) {

@@ -82,15 +82,41 @@ final class ActionWriter {
     CompletableFuture<List<Ack>> write(Request request) {
         return documents.stateForWriting().thenCompose(state -> {
             checkNames(state, request.items());
-            if (request.key() != null) {
-                return logKeyed(state, request, request.key()).thenCompose(logged -> findOutcomes(request));
-            }
-            List<Item> deletes = idleDeletes(request.items());
-            return refuseWithoutIndex(state, deletes, request)
-                    .thenCompose(ready -> logOwn(request))
-                    .thenCompose(logged -> findOutcomes(request))
-                    .thenCompose(acks -> explainAbsence(deletes).thenApply(done -> acks));
+            return awaitMetadataIfNeeded(state, request).thenCompose(ready -> write(state, request));
         });
+    }
+
+    /** A shard is applied in order, so a write that waited for a new field in the log would hold up everybody's. */
+    private CompletableFuture<?> awaitMetadataIfNeeded(ClusterState state, Request request) {
+        if (documents.hearsMetadata()) {
+            return Done.now();
+        }
+        return offload.run(
+                        request.bytes(),
+                        () -> request.items().stream()
+                                .filter(item -> item.failure == null && item.action.verb() != Action.Verb.DELETE)
+                                .anyMatch(item ->
+                                        documents.needsGrowth(state, indexOf(state, item.index), item.action.doc())))
+                .thenCompose(grows -> !grows
+                        ? completedFuture(state)
+                        : documents
+                                .awaitMetadata(Duration.ofNanos(deadlineOf(request) - loop.nowNs()))
+                                .exceptionally(error -> {
+                                    throw Failure.retryable(
+                                            "nothing was changed, because a new field or index needs the metadata: "
+                                                    + Failure.of(error).getMessage());
+                                }));
+    }
+
+    private CompletableFuture<List<Ack>> write(ClusterState state, Request request) {
+        if (request.key() != null) {
+            return logKeyed(state, request, request.key()).thenCompose(logged -> findOutcomes(request));
+        }
+        List<Item> deletes = idleDeletes(request.items());
+        return refuseWithoutIndex(state, deletes, request)
+                .thenCompose(ready -> logOwn(request))
+                .thenCompose(logged -> findOutcomes(request))
+                .thenCompose(acks -> explainAbsence(deletes).thenApply(done -> acks));
     }
 
     private CompletableFuture<List<Ack>> findOutcomes(Request request) {
