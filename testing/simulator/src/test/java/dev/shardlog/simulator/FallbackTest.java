@@ -62,7 +62,7 @@ class FallbackTest {
         assertThat(scene.verify()).isEqualTo(100);
     }
 
-    /** The brokers take 25 parcels a second, a quarter of what is offered, and serve all that is sent to them in turn. */
+    /** The brokers take 20 parcels a second, a fifth of what is offered, and serve all that is sent to them in turn. */
     @Test
     void brokersThatAreOverloadedAreNotLeftAndGetNothingTwice() {
         Scene scene = new Scene(1, new SimCluster.Shape(16, 3, 1, 1, 3, 1), BROKERS);
@@ -75,7 +75,7 @@ class FallbackTest {
             }
             parcels.add(message.to() + Arrays.toString(append.blocks()) + append.closed());
             long startNs = Math.max(scene.world.nowNs(), busyUntilNs.getOrDefault(message.to(), Long.MIN_VALUE));
-            long doneNs = startNs + Duration.ofMillis(40).toNanos();
+            long doneNs = startNs + Duration.ofMillis(50).toNanos();
             busyUntilNs.put(message.to(), doneNs);
             delays.add(Duration.ofNanos(doneNs - scene.world.nowNs()));
             return delays.getLast();
