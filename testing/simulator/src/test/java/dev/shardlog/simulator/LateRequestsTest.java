@@ -413,6 +413,18 @@ final class LateRequestsTest {
     }
 
     @Test
+    void anOrderThatWasAbandonedInAPausedNodeIsDroppedThoughItStatesItsVersion() {
+        doing("PUT /_log/consumers/store").run();
+        HttpHeaders headers = asOfNow();
+        pause();
+        cluster.node(SLOW).resume();
+        assertThat(world.await(send(SLOW, "DELETE /_log/consumers/store", headers, true))
+                        .status())
+                .isEqualTo(503);
+        assertThat(cluster.state().consumers()).containsKey("store");
+    }
+
+    @Test
     void aMappingThatIsOvertakenIsRefusedAtOnce() {
         HttpHeaders headers = asOfNow();
         doing("PUT /blue").run();
@@ -428,6 +440,7 @@ final class LateRequestsTest {
             POST /_aliases {'actions':[{'remove_index':{'index':'bl*'}}]} | PUT /black
             PUT /blue/_alias/shop | PUT /green {'aliases':{'shop':{}}}
             DELETE /blue | PUT /bl*/_alias/live
+            DELETE /blue | PUT /blue/_mapping {'properties':{'a':{'type':'long'}}}
             PUT /shop/_mapping {'properties':{'a':{'type':'long'}}} | PUT /blue/_alias/shop
             """)
     void aLateOrderYieldsToOnesThatSpellItsNamesOtherwise(String order, String later) {

@@ -20,6 +20,7 @@ public final class OrderSubjects {
     private static final String INDEX_PATTERN = "index-pattern";
     private static final String NAME_CHANGED = "name-changed";
     private static final String ALIASED = "aliased";
+    private static final String MAPPED = "mapped";
     private static final String REGISTRATION = "registration";
 
     /** Enough that few of the aliases which are made at once share one. */
@@ -67,7 +68,8 @@ public final class OrderSubjects {
     public static Subjects indexes(ApiCall call) {
         List<String> own = named(INDEX, inPath(call));
         List<String> overtakes = concat(concat(own, changed(inPath(call))), List.of(ANY_INDEX));
-        List<String> yieldsTo = concat(concat(own, named(ALIASED, inPath(call))), List.of(INDEX_PATTERN));
+        List<String> yieldsTo = concat(
+                concat(own, named(ALIASED, inPath(call))), concat(named(MAPPED, inPath(call)), List.of(INDEX_PATTERN)));
         List<String> aliases = changed(List.copyOf(bodyOf(call).path("aliases").propertyNames()));
         return aliases.isEmpty()
                 ? new Subjects(overtakes, yieldsTo)
@@ -102,7 +104,9 @@ public final class OrderSubjects {
     /** Its name may be an alias. */
     public static Subjects mapping(ApiCall call) {
         List<String> own = named("mapping", inPath(call));
-        return new Subjects(own, concat(concat(own, changed(inPath(call))), List.of(ANY_ALIAS)));
+        return new Subjects(
+                concat(own, named(MAPPED, inPath(call))),
+                concat(concat(own, changed(inPath(call))), List.of(ANY_ALIAS)));
     }
 
     private static List<String> inPath(ApiCall call) {

@@ -53,7 +53,8 @@ public final class Order {
 
     /** Signs and commits the request's one change. It fails retryably if a later order has overtaken it. */
     public CompletableFuture<ClusterState> commit(Command command, Duration patience) {
-        if (!stated) {
+        // A caller that states a version may have closed only its own half, and still wait.
+        if (!stated || (call.arrival().followsStall() && !call.arrival().isPrompt(loop))) {
             call.arrival().requireCaller();
         }
         catchUp();
