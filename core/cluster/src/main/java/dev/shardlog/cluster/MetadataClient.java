@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.MemberSeeker.Served;
+import dev.shardlog.cluster.MetadataProtocol.AskList;
 import dev.shardlog.cluster.MetadataProtocol.AskWaitingFor;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.MetadataProtocol.DeclareMemberLost;
@@ -11,6 +12,7 @@ import dev.shardlog.cluster.MetadataProtocol.Delta;
 import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.MetadataProtocol.ListConditions;
 import dev.shardlog.cluster.MetadataProtocol.LocateMember;
+import dev.shardlog.cluster.MetadataProtocol.MemberList;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.MetadataProtocol.Outcome;
 import dev.shardlog.cluster.MetadataProtocol.ProbeMember;
@@ -360,7 +362,10 @@ public final class MetadataClient implements Metadata {
                                     earlier == null ? null : new Testimony(earlier.name(), toTestify())))
                             .thenCompose(this::absorb),
                     now -> follow(),
-                    failure -> loop.schedule(timings.metadataHedge(), this::follow));
+                    failure -> {
+                        learnMembers();
+                        loop.schedule(timings.metadataHedge(), this::follow);
+                    });
             return;
         }
         loop.after(
@@ -374,6 +379,23 @@ public final class MetadataClient implements Metadata {
                             }
                         }),
                 this::follow);
+    }
+
+    /** With no state yet, it may know only one member, while the others wait to hear from it before they elect a leader. */
+    private void learnMembers() {
+        if (!state().isCreated()) {
+            loop.detach(askAll(new AskList(), MemberList::members, List.<Address>of())
+                    .thenAccept(lists -> {
+                        if (!state().isCreated()) {
+                            members = Stream.concat(
+                                            configured.stream(),
+                                            lists.values().stream().flatMap(List::stream))
+                                    .distinct()
+                                    .toList();
+                            seeker.setMembers(members);
+                        }
+                    }));
+        }
     }
 
     private @Nullable Address trustedRelay() {

@@ -116,6 +116,13 @@ public final class MetadataProtocol {
     @WireName("metadata.ask-waiting-for")
     public record AskWaitingFor() implements Request<String> {}
 
+    /** To any member, with or without a leader. */
+    @WireName("metadata.ask-list")
+    public record AskList() implements Request<MemberList> {}
+
+    /** The members that one of them runs with. */
+    public record MemberList(List<Address> members) {}
+
     /** To any member, with or without a leader. It answers from its disk, or fails as {@code NOT_FOUND}. */
     @WireName("metadata.locate-member")
     public record LocateMember(String name) implements Request<Address> {}

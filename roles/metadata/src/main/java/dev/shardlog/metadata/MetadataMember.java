@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.DifferenceReport;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.MetadataProtocol.AskList;
 import dev.shardlog.cluster.MetadataProtocol.AskSound;
 import dev.shardlog.cluster.MetadataProtocol.AskWaitingFor;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
@@ -18,6 +19,7 @@ import dev.shardlog.cluster.MetadataProtocol.FetchState;
 import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.MetadataProtocol.ListConditions;
 import dev.shardlog.cluster.MetadataProtocol.LocateMember;
+import dev.shardlog.cluster.MetadataProtocol.MemberList;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.MetadataProtocol.Outcome;
 import dev.shardlog.cluster.MetadataProtocol.ProbeMember;
@@ -281,6 +283,7 @@ public final class MetadataMember {
         });
         network.serve(
                 AskWaitingFor.class, request -> completedFuture(condition().waitingFor()));
+        network.serve(AskList.class, request -> completedFuture(new MemberList(members)));
         network.serve(AskSound.class, request -> completedFuture(isSound()));
         network.serve(ProbeMember.class, request -> probe(request.member()));
         network.serve(DeclareMemberLost.class, request -> {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
@@ -84,6 +86,19 @@ final class OldMetadataTest {
         assertWaits(scene, "to confirm that no later metadata has been seen");
         others(scene).forEach(scene.cluster::reboot);
         assertWaits(scene, "a newer disk");
+    }
+
+    @Test
+    void aNodeWhoseListNamesOneMemberIsHeardByAll() {
+        Scene scene = withMembers(3);
+        scene.cluster.node("broker-1").kill();
+        scene.cluster.node("metadata-3").kill();
+        scene.cluster.relistMembers(List.of("metadata-3"), 1);
+        SimNode restarted = scene.world.start("restarted");
+        MetadataClient client = new MetadataClient(restarted, restarted.network(), List.of(World.addressOf(FIRST)));
+        client.testifyAs("broker-1", MetadataProtocol.Seen.NOTHING);
+
+        scene.until("the store answers", () -> client.state().isCreated());
     }
 
     @Test
