@@ -21,3 +21,5 @@
 **Cost.** Many large bulks at once get 429s sooner. Seven new limits; with 50,000 names a list may have only 40 patterns. Speed was not measured.
 
 **Left.** One tree may still take 85 MB while it is read, and only those of searches and `_rejections` are added up. Lists are still resolved on the loop, so with tens of thousands of names each costs it some tens of milliseconds.
+
+**`_source` of an update was missed.** A later tester, a model, stopped a writer with four updates whose `_source` was a list of 15 MB: each became a tree that nothing counted. It is now measured first, and refused past 256 KiB (`UpdateBodyTest`).

@@ -26,3 +26,15 @@
 **Cost.** More notes. Rows with ragged empty cells at the end, and a row with no id that has only a `total` and a list, are now rejected. A file with tabs is read once more, and ids take 21 to 43 bytes each; speed was not measured.
 
 **Left.** Pages and totals are told by lists of words, so other words pass. With commas, a cell that starts with a quoted word is still refused by name, since that format forbids it.
+
+**A later tester,** a model, found near neighbours of the mended files that still loaded wrongly with status 0. Each has a test in `MisreadingTest` that fails without its mend.
+
+| File | Mend |
+|---|---|
+| A stray quote swallowed a row that had a cell too few | Most swallowed lines need only be within one cell of a row |
+| A second header had other columns | A row of which half is the header's names stops the load |
+| A row of totals had no empty cell | It counts as one if it is the last |
+| Pages of an API had a `status` | More names count as an envelope's. Any list of names has an end |
+| `id;Preis, netto` was split at the comma | The comma loses a tie |
+
+**Open:** `--dry-run` passes a code of 20 digits that a dynamic field then rejects, with status 1. `_mapping` does not say that a field is dynamic, and saying so would be a new interface. Its test is expected to fail.

@@ -32,7 +32,6 @@ final class AliasActions {
     private final List<Runnable> steps = new ArrayList<>();
     private final List<String> namedAliases = new ArrayList<>();
     private final PatternBudget budget = new PatternBudget();
-    private @Nullable List<String> allIndexes;
     private long pairs;
 
     private AliasActions(NameChange change) {
@@ -210,11 +209,7 @@ final class AliasActions {
     }
 
     private List<String> matching(String pattern) {
-        if (allIndexes == null) {
-            allIndexes = Names.all(before).stream()
-                    .filter(name -> Names.isIndex(before, name))
-                    .toList();
-        }
+        List<String> allIndexes = change.allIndexes();
         budget.spend(1, allIndexes.size());
         return allIndexes.stream().filter(name -> Names.matches(pattern, name)).toList();
     }

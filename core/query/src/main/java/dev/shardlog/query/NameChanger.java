@@ -34,7 +34,7 @@ final class NameChanger {
     }
 
     /**
-     * An acknowledged write creates its index only when it is applied. So a plan that misses an index, or gives an alias a
+     * An acknowledged write creates its index only when it is applied. So a plan that misses an index, has a pattern, or gives an alias a
      * name that seems free, waits for that, and fails if it waits in vain. No name is reserved yet, so its writes go on meanwhile.
      */
     CompletableFuture<Done> changeOnceApplied(IndexClient.Committer by, Consumer<NameChange> plan) {
@@ -45,7 +45,7 @@ final class NameChanger {
 
     private static boolean mayMeetNewIndex(Consumer<NameChange> plan, ClusterState state) {
         try {
-            return !planned(plan, state).freeNames().isEmpty();
+            return planned(plan, state).mayMeetNewIndex();
         } catch (Failure refused) {
             return refused.label().equals(Names.noSuchIndex("").label());
         }

@@ -103,6 +103,19 @@ class NameChangesTest {
     }
 
     @Test
+    void aPatternMatchesTheIndexOfAWriteThatIsAcknowledgedAndNotApplied() {
+        http.await("PUT /logs-1", "");
+        Wires.Rule behind = world.wires().hold(message -> message.to().startsWith("indexer"));
+        world.await(write("logs-2", WRITES));
+        CompletableFuture<Http.Answer> joined = send(GATEWAY, "PUT /logs-*/_alias/shop");
+        world.runFor(MOMENT);
+        behind.lift();
+
+        assertThat(world.await(joined).status()).isEqualTo(200);
+        assertThat(count("shop")).isEqualTo(WRITES);
+    }
+
+    @Test
     void aWriterThatHasNotHeardOfARemovalLogsNothingFromASenderThatHas() {
         Wires.Rule deaf = holdMetadataFrom("writer-2");
         CompletableFuture<Http.Answer> removed = send(GATEWAY, "DELETE /blue/_alias/shop");

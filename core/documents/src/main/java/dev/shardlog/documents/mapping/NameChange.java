@@ -32,6 +32,7 @@ public final class NameChange {
     private final Set<String> created = new TreeSet<>();
     private final Set<String> deleted = new TreeSet<>();
     private @Nullable Map<String, Set<String>> aliasesByIndex;
+    private @Nullable List<String> allIndexes;
 
     public NameChange(ClusterState state) {
         this.state = state;
@@ -84,6 +85,21 @@ public final class NameChange {
     public boolean removeAlias(String alias, String index) {
         requireIndex(index);
         return hasAlias(index, alias) && targets(alias).remove(index) != null;
+    }
+
+    /** Every index from before the change, for a pattern to choose from. */
+    public List<String> allIndexes() {
+        if (allIndexes == null) {
+            allIndexes = Names.all(state).stream()
+                    .filter(name -> Names.isIndex(state, name))
+                    .toList();
+        }
+        return allIndexes;
+    }
+
+    /** Whether an index that the metadata does not have yet could alter it. */
+    public boolean mayMeetNewIndex() {
+        return allIndexes != null || !freeNames().isEmpty();
     }
 
     /** The names that it gives to aliases, and that are neither index nor alias yet. They need {@link Reservations}. */

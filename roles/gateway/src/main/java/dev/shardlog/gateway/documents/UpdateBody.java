@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.documents;
 
+import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.gateway.log.AppendRequest;
@@ -34,7 +35,7 @@ record UpdateBody(byte[] doc, int flags, @Nullable SourceFilter source) {
                 case "doc" -> doc = AppendRequest.doc(body, parser);
                 case "doc_as_upsert" -> upsert = flag(parser);
                 case "detect_noop" -> detectNoop = flag(parser);
-                case "_source" -> source = SourceFilter.parse(parser.<JsonNode>readValueAsTree());
+                case "_source" -> source = SourceFilter.parse(smallTree(body, parser));
                 default ->
                     throw Failure.invalid("[" + field + "] is not supported in an update, which takes doc,"
                             + " doc_as_upsert, detect_noop and _source");
@@ -47,6 +48,19 @@ record UpdateBody(byte[] doc, int flags, @Nullable SourceFilter source) {
                 | (detectNoop ? Conditions.SKIP_NOOP : 0)
                 | (source != null ? Conditions.WITH_SOURCE : 0);
         return new UpdateBody(doc, flags, source);
+    }
+
+    /** A tree takes many times its text, so it is measured first. */
+    private static JsonNode smallTree(byte[] body, JsonParser parser) {
+        if (!parser.currentToken().isStructStart()) {
+            return parser.readValueAsTree();
+        }
+        int from = (int) parser.currentTokenLocation().getByteOffset();
+        int length = (int) parser.skipChildren().currentLocation().getByteOffset() - from;
+        if (length > JsonBody.MAX_BYTES) {
+            throw Failure.invalid("[_source] has " + length + " bytes; the limit is " + JsonBody.MAX_BYTES);
+        }
+        return StrictJson.MAPPER.readTree(body, from, length);
     }
 
     private static boolean flag(JsonParser parser) {

@@ -1,5 +1,6 @@
 package dev.shardlog.cli.load;
 
+import org.jspecify.annotations.Nullable;
 import dev.shardlog.cli.load.CsvCells.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -25,6 +26,9 @@ final class CsvRows {
     private final RowBuilder documents;
     private final List<CsvColumn> columns = new ArrayList<>();
 
+    /** The last that the first pass has read. A row is observed once it is known whether another follows. */
+    private @Nullable Row last;
+
     CsvRows(DocumentFile file, CsvLayout layout, RowBuilder documents) {
         this.file = file;
         this.layout = layout;
@@ -40,8 +44,11 @@ final class CsvRows {
         StrayQuotes strayQuotes = new StrayQuotes(layout.delimiter(), columns.size());
         forEachDataRow(header, row -> {
             strayQuotes.observe(row);
-            observe(row);
+            Row previous = last;
+            last = row;
+            Optional.ofNullable(previous).ifPresent(this::observe);
         });
+        Optional.ofNullable(last).ifPresent(this::observe);
         if (layout.quotes() == ReadOptions.Quotes.CHECKED) {
             strayQuotes.check();
         }
@@ -115,13 +122,21 @@ final class CsvRows {
             throw new Unreadable("line " + row.line()
                     + " has the header's names in another order; load the parts of the file one by one");
         }
+        long shared = cells.stream()
+                .filter(cell -> !cell.isEmpty() && names.contains(cell))
+                .distinct()
+                .count();
+        if (!cells.equals(names) && shared > 1 && 2 * shared >= cells.size()) {
+            throw new Unreadable(
+                    "line " + row.line() + " looks like another header; load the parts of the file one by one");
+        }
         return cells.equals(names);
     }
 
-    /** A spreadsheet's sum: a label, some gaps, and otherwise only figures. */
+    /** A spreadsheet's sum: a label, and otherwise only figures. It has gaps, or is the last row, since Total is also a brand. */
     private boolean isTotal(Row row) {
         return TOTAL.matcher(row.cells().getFirst()).matches()
-                && row.filled() < columns.size()
+                && (row.filled() < columns.size() || row.equals(last))
                 && row.cells().stream().skip(1).allMatch(cell -> cell.chars().noneMatch(Character::isLetter));
     }
 

@@ -23,7 +23,7 @@ final class JsonShapes {
     /** What an API puts beside the list on each page. */
     private static final Pattern PAGING = Pattern.compile(
             "(?i)_?((current|next|prev(ious)?|last|per|has|total|num)_?){0,2}"
-                    + "(pages?|page_?(size|info|token|count|number)|paging|pagination|count|total|items_?count|limit|offset|skip|cursor|next|prev(ious)?|more|links|meta)");
+                    + "(pages?|page_?(size|info|token|count|number)|paging|pagination|count|total|items_?count|limit|offset|skip|cursor|next|prev(ious)?|more|links|meta|status|success|ok|message|errors?|request_?id)");
 
     enum Shape {
         /** Each value is a document. */

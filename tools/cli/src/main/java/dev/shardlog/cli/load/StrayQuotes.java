@@ -44,16 +44,22 @@ final class StrayQuotes {
         }
     }
 
-    /** Prose has commas, so with those each line must count exactly. With other delimiters, rows may also be short. */
+    /** Prose has commas, so with those the first line must count exactly, and most others to within one. With other delimiters, rows may be any length. */
     private boolean looksLikeRows(String cell, int column) {
         List<String> lines = List.of(cell.split("\n", -1));
         if (cell.indexOf(delimiter) < 0 || delimiters(lines.getLast()) != column) {
             return false;
         }
+        List<Long> between = lines.subList(1, lines.size() - 1).stream()
+                .filter(line -> !line.isBlank())
+                .map(this::delimiters)
+                .toList();
+        long likeRows = between.stream()
+                .filter(count -> count > 0 && Math.abs(count - (columns - 1)) <= 1)
+                .count();
         return delimiter != ','
                 || (delimiters(lines.getFirst()) == columns - 1 - column
-                        && lines.subList(1, lines.size() - 1).stream()
-                                .allMatch(line -> line.isBlank() || delimiters(line) == columns - 1));
+                        && (between.isEmpty() || 2 * likeRows > between.size()));
     }
 
     private long delimiters(String line) {

@@ -1,5 +1,12 @@
 package dev.shardlog.cli.load;
 
+import java.io.Writer;
+import java.io.PrintWriter;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.mapping.MappingJson;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.testkit.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -172,6 +179,51 @@ class MisreadingTest implements RowSink {
         assertThat(rows.getFirst()).isEqualTo("{'id':'A','title':'Pot','color':'red','column_4':'sale'}");
         assertThatThrownBy(() -> read("f.csv", "id,title,,\npot,Pot,red,sale\npan,Pan,blue,new\n"))
                 .hasMessageContaining("--header-line");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            id,name,note/1,'Nordic shelf,a/2,Lamp/3,Pipe 5',c/4,Desk,d         | seems to swallow the rows
+            id,name,stock,price/1,Desk,3,10/id,name,price,weight/2,Lamp,40,2   | line 3 looks like another header
+            """)
+    void rowsThatWouldLandInOtherCellsStopTheLoad(String lines, String reason) {
+        assertThatThrownBy(() -> read("f.csv", lines.replace('/', '\n'))).hasMessageContaining(reason);
+    }
+
+    @Test
+    void aTotalWithNoGapIsOneOnlyInTheLastRow() throws IOException {
+        read("f.csv", "id,stock\nTotal,3.5\nShell,4\nTotal,7.5\n");
+        assertThat(rows)
+                .containsExactly(
+                        "{'id':'Total','stock':3.5}",
+                        "{'id':'Shell','stock':4.0}",
+                        "line 4: it looks like a row of totals");
+    }
+
+    @Test
+    void aSemicolonThatSplitsAsEvenlyAsTheCommaIsTheDelimiter() throws IOException {
+        read("f.csv", "id;Preis, netto\n1;24,50\n");
+        assertThat(rows).containsExactly("{'id':1,'Preis, netto':24.50}");
+    }
+
+    @Test
+    void aPageWithAStatusIsNoProduct() throws IOException {
+        read("f.jsonl", "{'data':[{'id':1}],'status':'ok'}\n{'data':[{'id':2}],'status':'ok'}");
+        assertThat(ids).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "wrong-11", failsWith = "rejected by the dry run")
+    void aDryRunRejectsACodeThatADynamicFieldCannotHold() {
+        Mapping real = new Mapping("shop", 0, Map.of("code", Field.DYNAMIC_DOUBLE));
+        Map<String, Field> told = MappingJson.parse(Json.object().set("mappings", MappingJson.render(real)));
+        PrintWriter out = new PrintWriter(Writer.nullWriter());
+        List<Write> row = List.of(Write.upsert("shop", "b", "{\"code\":\"89490200001234567891\"}"));
+        assertThat(new DryRun(real, out).apply(row).join().rejected()).hasSize(1);
+
+        assertThat(new DryRun(new Mapping("shop", 0, told), out).apply(row).join().rejected())
+                .as("rejected by the dry run")
+                .hasSize(1);
     }
 
     @Test
