@@ -1,7 +1,7 @@
 package dev.shardlog.gateway.documents;
 
-import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.documents.writes.Conditions;
+import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.gateway.log.AppendRequest;
 import dev.shardlog.query.model.SourceFilter;

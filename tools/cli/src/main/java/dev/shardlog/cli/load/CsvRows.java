@@ -1,6 +1,5 @@
 package dev.shardlog.cli.load;
 
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.cli.load.CsvCells.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Reads CSV in two passes: the first settles each column's type, and the second makes the documents. */

@@ -1,21 +1,21 @@
 package dev.shardlog.cli.load;
 
-import java.io.Writer;
-import java.io.PrintWriter;
-import dev.shardlog.protocol.Write;
-import dev.shardlog.documents.values.Json;
-import dev.shardlog.documents.mapping.MappingJson;
-import dev.shardlog.documents.mapping.Mapping;
-import dev.shardlog.testkit.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Bytes;
+import dev.shardlog.testkit.KnownBug;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -221,7 +221,10 @@ class MisreadingTest implements RowSink {
         List<Write> row = List.of(Write.upsert("shop", "b", "{\"code\":\"89490200001234567891\"}"));
         assertThat(new DryRun(real, out).apply(row).join().rejected()).hasSize(1);
 
-        assertThat(new DryRun(new Mapping("shop", 0, told), out).apply(row).join().rejected())
+        assertThat(new DryRun(new Mapping("shop", 0, told), out)
+                        .apply(row)
+                        .join()
+                        .rejected())
                 .as("rejected by the dry run")
                 .hasSize(1);
     }
