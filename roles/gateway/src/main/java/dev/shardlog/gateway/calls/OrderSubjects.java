@@ -5,9 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.cluster.Subjects;
 import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.StrictJson;
+import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.stream.Stream;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** What each kind of request is about. It is read from the request alone, so that one which is refused has it too. */
@@ -116,8 +117,8 @@ public final class OrderSubjects {
     /** Empty if it is malformed, which its endpoint says. */
     private static JsonNode bodyOf(ApiCall call) {
         try {
-            return ApiJson.MAPPER.readTree(call.body());
-        } catch (JacksonException malformed) {
+            return StrictJson.readTree(call.body());
+        } catch (Failure malformed) {
             return ApiJson.MAPPER.missingNode();
         }
     }
