@@ -16,7 +16,5 @@ first now stops before it sends anything. That has no test in the repository.
 
 **Cost.** One more route. `load` reaches the cluster before it reads the file. A zero-padded quantity is now rejected by a field of numbers.
 
-**Left.** JSON has types of its own, so its values are coerced as OpenSearch would: `"012345"` in a field of numbers is 12345.
-
 **JSON was missed.** A later tester, a model, loaded `"012345"` and `"20260203"` from JSON into fields of numbers and dates, with status 0. `Misreadings` now judges both formats, at any depth.
 A number of JSON in a field of dates is rejected only if it has 5 to 10 or 14 digits, since the others may be milliseconds. `MisreadingTest.aValueOfJsonThatTheIndexWouldMisreadIsRejected` shows it.
