@@ -9,7 +9,7 @@
 
 **Fix,** in `CheckedBucket`, so for indexers too:
 
-- Each run stores a new label, and records it beside its first upload, which waits up to 0.1 s for that. Every copy from before that run is then a wrong bucket.
+- Each run stores a new label, and records it beside its first upload, which waits for that, or after 0.1 s for the other nodes' word ([loss-18](loss-18.md)). Every copy from before that run is then a wrong bucket.
 - No call takes an endpoint that has not shown the label, and an object just put through another (`ProvedEndpoints`).
 - A run starts only if a node that already uses the bucket sees an object that it has just put (`BucketSharers`). So a node on a live copy cannot displace those on the bucket.
 - `up` warns of a `--bucket` that it does not use, as it does of other options.

@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -57,7 +58,7 @@ class CheckedBucketTest {
     private final SimBucket wrong = new SimBucket(world);
     private final List<Registry.Linked> stored = new ArrayList<>();
     private final Map<String, SimNode> running = new TreeMap<>();
-    private boolean metadataIsDown;
+    private boolean metadataIsDown; private boolean isSharerDown;
     private Flaw flaw = Flaw.NONE;
     private Optional<String> recorded = Optional.empty();
 
@@ -93,7 +94,7 @@ class CheckedBucketTest {
                                 .filter(other -> !other.equals(node))
                                 .map(SimNode::address)
                                 .toList(),
-                        ObjectLog.DATA_PREFIX,
+                        () -> isSharerDown, ObjectLog.DATA_PREFIX,
                         () -> ObjectLog.tracesOf(stored),
                         ObjectLog.TRIAL_PERIOD));
     }
@@ -223,6 +224,41 @@ class CheckedBucketTest {
         stop("astray");
         assertThat(problemsAfter(5, "one")).isEmpty();
         putData(one, 2);
+    }
+
+    /** The other is silent, or still counts as down, as when the whole cluster starts. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoTwoThatCannotCompareConfirmAnythingBeforeOneHasWon(boolean countsAsDown) {
+        putData(start("first", right), 1);
+        stop("first");
+        wrong.objects().putAll(right.objects());
+        metadataIsDown = true;
+        world.wires().drop(sent -> true);
+        isSharerDown = countsAsDown;
+        Bucket one = start("one", right);
+        Bucket astray = start("astray", wrong);
+        if (countsAsDown) {
+            running.clear();
+        }
+        assertThatThrownBy(() -> putData(one, 2)).hasMessageContaining("renewing the label");
+        assertThatThrownBy(() -> putData(astray, 2)).hasMessageContaining("renewing the label");
+
+        metadataIsDown = false;
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(List.of(one, astray)).filteredOn(Bucket::isRefused).hasSize(1);
+        putData(one.isRefused() ? astray : one, 2);
+    }
+
+    @Test
+    void twoOnOneBucketDoNotWaitForAbsentMetadata() {
+        putData(start("first", right), 1);
+        stop("first");
+        metadataIsDown = true;
+        Bucket one = start("one", right);
+        Bucket two = start("two", right);
+        putData(one, 2);
+        putData(two, 2);
     }
 
     @Test

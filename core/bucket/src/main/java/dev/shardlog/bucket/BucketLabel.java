@@ -76,6 +76,11 @@ final class BucketLabel {
         return prepared;
     }
 
+    /** The key of the next label, once it is stored. No copy of the bucket from before this run has it. */
+    CompletableFuture<String> next() {
+        return prepare().thenApply(done -> PREFIX + proposal);
+    }
+
     /** Records the next label, unless some node has since this run began. If it gives false, that one's must be verified. */
     CompletableFuture<Boolean> renew() {
         return record.read()

@@ -65,6 +65,12 @@ final class BucketSharers {
                 });
     }
 
+    /** Whether every other node that is up says that it finds an object. */
+    CompletableFuture<Boolean> allFind(String key) {
+        return Futures.all(others.get().stream().map(node -> network.call(node, new HasKey(key), PATIENCE)).toList())
+                .thenApply(answers -> answers.stream().allMatch(Sighting::found));
+    }
+
     private CompletableFuture<Boolean> ask(List<Address> nodes, String key, boolean starting, List<Sighting> answers) {
         CompletableFuture<Boolean> first = new CompletableFuture<>();
         loop.after(

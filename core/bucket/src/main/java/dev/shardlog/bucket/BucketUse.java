@@ -1,5 +1,6 @@
 package dev.shardlog.bucket;
 
+import java.util.function.BooleanSupplier;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Register;
 import java.time.Duration;
@@ -11,13 +12,14 @@ import java.util.function.Supplier;
  *
  * @param record holds the id of the label
  * @param sharers the other nodes that are up, and must be on the same bucket
+ * @param isSharerDown whether another such node is down, and may come back
  * @param dataPrefix starts the keys that could not be made again if they went to another bucket
  * @param expected prefixes of which one must have a key, if there are any, for a bucket to get its first label
  * @param trialPeriod the time between trials, each of which costs a few small requests
  */
 public record BucketUse(
         Register record,
-        Supplier<List<Address>> sharers,
+        Supplier<List<Address>> sharers, BooleanSupplier isSharerDown,
         String dataPrefix,
         Supplier<List<String>> expected,
         Duration trialPeriod) {}

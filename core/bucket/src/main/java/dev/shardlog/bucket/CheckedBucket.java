@@ -129,7 +129,10 @@ public final class CheckedBucket implements Bucket {
                 : put.get());
     }
 
-    /** Slow metadata must delay no write, so this completes after a moment in any case, while the renewal goes on. */
+    /**
+     * Of two nodes on different copies, the one that loses the renewal must have confirmed nothing. But slow metadata must
+     * delay no write. So after a moment, it is enough that every other node is on this bucket, while the renewal goes on.
+     */
     private CompletableFuture<Done> renewLabelOnce() {
         if (renewal == null) {
             CompletableFuture<Done> waited = new CompletableFuture<>();
@@ -139,11 +142,14 @@ public final class CheckedBucket implements Bucket {
                     () -> true,
                     () -> orRetryLater(label.renew()
                             .thenCompose(own -> own ? Done.now() : verifyLabel().thenApply(key -> Done.DONE))));
-            loop.after(
-                    loop.within(loop.timings().metadataHedge(), "renewing the label", renewed),
-                    () -> waited.complete(Done.DONE));
+            loop.when(renewed, waited::complete, waited::completeExceptionally);
+            loop.schedule(loop.timings().metadataHedge(), () -> {
+                if (!waited.isDone() && !use.isSharerDown().getAsBoolean()) {
+                    loop.detach(label.next().thenCompose(sharers::allFind).thenApply(agreed -> agreed && waited.complete(Done.DONE)));
+                }
+            });
         }
-        return renewal;
+        return renewal.isDone() ? renewal : loop.within(PATIENCE, "renewing the label", renewal);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.loglet.Registry.Liveness;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -80,6 +81,12 @@ public final class BucketRecord implements Register {
                         member.up() && uses.test(member) && !member.name().equals(name))
                 .map(Member::address)
                 .toList();
+    }
+
+    /** Whether another node that uses this bucket is down, and has not been declared lost. */
+    public boolean isDownBesides(String name) {
+        return metadata.state().members().values().stream()
+                .anyMatch(member -> !member.up() && member.liveness() != Liveness.LOST && uses.test(member) && !member.name().equals(name));
     }
 
     private Optional<String> valueIn(ClusterState state) {
