@@ -6,7 +6,7 @@
 |---|---|
 | One flipped bit in a write that only one broker had, and a power loss, close the shard | `Evidence.provesTail` waits when one broker had the block and another has restarted |
 | So do a hole beside unrelated damage on one broker, and an empty disk on the other | **Fixed where the damage has taken no block.** Any damage counted as one that might have taken the block at the hole. `FileScan` now knows when every frame is filled with sound blocks, as after a flipped bit in a frame's header or a summary |
-| A takeover waits for a damaged object that nothing needs | `BucketScan.mayHideTail` |
+| A takeover waits for a damaged object that nothing needs | **Fixed where the watermark accounts for the object.** See below |
 | A flipped bit in a manifest ends snapshots and cleanup | **Fixed.** The format was left out of the checksum, so damage passed for a later release's file. Stored manifests are unchanged, and `SnapshotManifestTest` flips every bit |
 
 ## Why the first case must wait
@@ -26,5 +26,14 @@ That includes damage that has taken a block of another segment, since the header
 
 No transition was added to the takeover, so the Spin model is unchanged.
 
-**Tests.** In `BrokerDamageTest`, `damageThatHasTakenNoBlockDoesNotMakeAHoleALoss` shows the fix. `damageToTheOnlyCopyOfAnUnconfirmedBlockDoesNotHoldATakeover` is the first run above, and is expected to fail;
+## The object that nothing needs
+
+`BucketScan.mayHideTail` knew only one proof that an unreadable object hides no tail: a run that was first sent in a later one. Windows replace those. The watermark now also says below which sequence every upload had ended when
+its spans were taken. Whatever such an object confirmed is in the spans, and the seal must find that much. An object that is merely below the watermark proves nothing, since it may have been on its way.
+The watermark has a new version for this; the old one is still read.
+
+An unreadable object of a dead service's last 10 s still holds the seal. It may have been confirmed while the metadata's members did not hear, and then nothing else that survives differs. Health names the way out: restore the object, or delete it.
+After a deletion the witnesses still hold the shard if they know of a later position. `DamageTest.anUnreadableObjectThatAWindowHasReplacedHoldsUpNoSeal` fails without the fix, and `oneThatWasStillOnItsWayWhenTheWatermarkPassedItDoes` guards it.
+
+**Tests of the brokers.** In `BrokerDamageTest`, `damageThatHasTakenNoBlockDoesNotMakeAHoleALoss` shows the fix. `damageToTheOnlyCopyOfAnUnconfirmedBlockDoesNotHoldATakeover` is the first run above, and is expected to fail;
 `aDamagedCopyBesideAnOldDiskHoldsATakeoverAndNamesTheWayOut` is the second.

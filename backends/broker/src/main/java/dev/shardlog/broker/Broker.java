@@ -48,7 +48,8 @@ public final class Broker {
     }
 
     private void serve(Network network, BlockStore store, ReceiptFiles receipts) {
-        network.serve(AppendBlocks.class, request -> append(store, receipts, request));
+        network.serve(AppendBlocks.class, request -> append(store, receipts, request, false));
+ network.serve(StoreInReserve.class, request -> append(store, receipts, request.append(), true));
         network.serve(SealSegment.class, request -> {
             requireName(request.broker());
             return seal(store, receipts, request.segment());
@@ -69,7 +70,7 @@ public final class Broker {
     }
 
     private CompletableFuture<AppendBlocks.Synced> append(
-            BlockStore store, ReceiptFiles receipts, AppendBlocks request) {
+            BlockStore store, ReceiptFiles receipts, AppendBlocks request, boolean inReserve) {
         // This is why a seal can live in memory: a broker that has forgotten one is another incarnation.
         if (request.incarnation() != presence.incarnation()) {
             throw Failure.conflict(presence.name() + " has restarted");
@@ -78,7 +79,7 @@ public final class Broker {
             gate.lapsed();
         }
         try {
-            store.requireRoom(false);
+            store.requireRoom(inReserve);
         } catch (Failure overloaded) {
             gate.lapsed();
             throw overloaded;

@@ -1,5 +1,12 @@
 package dev.shardlog.broker;
 
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.loglet.Placement.Holder;
+import dev.shardlog.loglet.Block;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
@@ -54,6 +61,39 @@ public final class BrokerBackend implements Backend {
     @Override
     public Loglet loglet(SegmentId segment, Placement placement) {
         return new BrokerLoglet(peers, outbox, repairs, segment, placement);
+    }
+
+    @Override
+    public Optional<Placement> placeIfFull(int shard) {
+        List<Server> servers = peers.registry().servers();
+        return servers.stream().noneMatch(this::isFull)
+                ? Optional.empty()
+                : Placements.choose(shard, peers.registry().rank(shard), servers, server -> isUsable(server) || isFull(server));
+    }
+
+    @Override
+    public CompletableFuture<Done> storeInReserve(SegmentId segment, Placement placement, List<Block> blocks) {
+        byte[] joined = Block.join(blocks);
+        CompletableFuture<Done> durable = new CompletableFuture<>();
+        List<Holder> synced = new ArrayList<>();
+        List<CompletableFuture<Void>> calls = placement.holders().stream()
+                .filter(holder -> holder.incarnation() != Placements.ABSENT)
+                .map(holder -> peers.call(
+                                holder.name(),
+                                new StoreInReserve(new AppendBlocks(holder.incarnation(), joined, List.of(segment))),
+                                peers.loop().timings().brokerPatience())
+                        .thenAccept(answer -> {
+                            if (answer.sealed().isEmpty() && synced.add(holder) && synced.size() == Placements.QUORUM) {
+                                durable.complete(Done.DONE);
+                            }
+                        }))
+                .toList();
+        peers.loop().after(Futures.all(calls), () -> durable.completeExceptionally(Failure.unknown("too few brokers have stored segment " + segment)));
+        return durable;
+    }
+
+    private boolean isFull(Server server) {
+        return server.liveness() == Liveness.UP && suspects.isFull(server.holder());
     }
 
     private boolean isUsable(Server server) {

@@ -1,5 +1,8 @@
 package dev.shardlog.broker;
 
+
+import java.util.HashSet;
+import java.util.Set;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.Registry.Server;
@@ -24,6 +27,7 @@ final class SuspectBrokers {
 
     private final BrokerPeers peers;
     private final PeerHealth<Holder> health;
+ private final Set<Holder> full = new HashSet<>();
 
     SuspectBrokers(BrokerPeers peers, Runnable onChange) {
         this.peers = peers;
@@ -39,6 +43,11 @@ final class SuspectBrokers {
         return !health.trusts(holder);
     }
 
+    /** Whether its last probe was refused for lack of space, on its disk or in its queue. */
+    boolean isFull(Holder holder) {
+        return full.contains(holder);
+    }
+
     void add(Holder holder, Failure cause) {
         if (isCurrent(holder) && health.trusts(holder)) {
             LOG.warn("New segments avoid {}: {}", holder.name(), cause.getMessage());
@@ -48,11 +57,18 @@ final class SuspectBrokers {
 
     private CompletableFuture<?> probe(Holder holder) {
         if (!isCurrent(holder)) {
-            health.forget(holder);
+            health.forget(holder); full.remove(holder);
             return Done.now();
         }
         AppendBlocks nothing = new AppendBlocks(holder.incarnation(), new byte[0], List.of());
         return peers.call(holder.name(), nothing, peers.loop().timings().brokerAppend())
+                .whenComplete((synced, error) -> {
+                    if (error != null && Failure.of(error).kind() == Failure.Kind.OVERLOADED) {
+                        full.add(holder);
+                    } else {
+                        full.remove(holder);
+                    }
+                })
                 .exceptionally(error -> {
                     throw Failure.unknown(Failure.of(error).getMessage());
                 });

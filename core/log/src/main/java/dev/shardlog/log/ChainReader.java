@@ -1,5 +1,6 @@
 package dev.shardlog.log;
 
+import dev.shardlog.runtime.Done;
 import static dev.shardlog.runtime.Invariants.require;
 
 import dev.shardlog.loglet.Backend;
@@ -30,6 +31,11 @@ public final class ChainReader {
     public CompletableFuture<List<Batch>> read(Segment segment, long from, long until, int maxBytes) {
         require(segment.start() <= from && from < until, "a read lies inside its segment");
         return blocks(segment, segment.offsetOf(from), segment.offsetOf(until), maxBytes);
+    }
+
+    /** See {@link Backend#storeInReserve}. */
+    CompletableFuture<Done> storeInReserve(Segment segment, List<Block> blocks) {
+        return backends.apply(segment.backend()).storeInReserve(segment.id(), segment.placement(), blocks);
     }
 
     /** The batches that open a segment, each with a piece of its checkpoint and no entries. */

@@ -30,6 +30,26 @@ public final class OpenSegment implements Loglet.Listener {
         this.appender = loglet.open(this);
     }
 
+    /** One that already holds all that it ever will, and so is broken from the start. */
+    OpenSegment(Segment segment, long bytes, long openedNs) {
+        this.segment = segment;
+        this.openedNs = openedNs;
+        this.onProgress = () -> {};
+        this.appender = new Loglet.Appender() {
+            @Override
+            public void append(Block block) {
+                require(false, "a broken segment sends nothing");
+            }
+
+            @Override
+            public void close() {}
+        };
+        this.appendedLength = segment.openingLength();
+        this.durableLength = appendedLength;
+        this.bytes = bytes;
+        this.broken = true;
+    }
+
     /** Frames the next block and appends it. */
     Block append(int span, byte[] array) {
         Block block = Block.frame(segment.id(), appendedLength, span, array);

@@ -1,5 +1,8 @@
 package dev.shardlog.log;
 
+import dev.shardlog.loglet.Block;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
@@ -242,6 +245,31 @@ public final class ShardLog {
     }
 
     /**
+     * Stores a segment of nothing but a checkpoint in a full backend's reserve, and then cuts to it, unless the log has moved on
+     * meanwhile. Cleanup can then free all that was released. The segment takes no writes, so another cut must follow.
+     */
+    public CompletableFuture<?> cutToReserve(Destination at) {
+        require(canCut(), "one link at a time");
+        OpenSegment old = current();
+        long start = old.durableUntil();
+        List<byte[]> opening = opening(start);
+        Segment segment = Segment.open(newSegmentId(), at.backend(), at.placement(), start).openingWith(opening.size());
+        List<Block> blocks = new ArrayList<>();
+        opening.forEach(piece -> blocks.add(Block.frame(segment.id(), blocks.size(), 1, openingBatch(piece))));
+        int bytes = Block.sizeOf(blocks);
+        return reader.storeInReserve(segment, blocks).thenRun(() -> {
+            if (canCut() && current().equals(old) && old.durableUntil() == start) {
+                if (state instanceof LogState.Rolling rolling) {
+                    rolling.next().close();
+                }
+                OpenSegment next = new OpenSegment(segment, bytes, loop.nowNs());
+                carryPending(next);
+                bridge(next, old.durableLength(), old.bytes() - queue.pendingBytes());
+            }
+        });
+    }
+
+    /**
      * Goes back to the old segment, which holds all that was released over the bridge. The caller must know that the link has
      * not committed, and never can. It asks nothing of either backend, so a cut can follow even if the old one is dead.
      */
@@ -254,9 +282,12 @@ public final class ShardLog {
     }
 
     private void bridge(Destination to, long length, long bytes) {
+        long start = current().segment.positionAfter(length);
+        bridge(open(to, start, opening(start)), length, bytes);
+    }
+
+    private void bridge(OpenSegment next, long length, long bytes) {
         OpenSegment old = current();
-        long start = old.segment.positionAfter(length);
-        OpenSegment next = open(to, start, opening(start));
         Link link = new Link(old.segment.id(), end(length, bytes), next.segment);
         become(
                 old.durableLength() < length
@@ -277,14 +308,22 @@ public final class ShardLog {
                 .openingWith(opening.size());
         OpenSegment opened = new OpenSegment(segment, reader.loglet(segment), loop.nowNs(), this::advance);
         for (byte[] piece : opening) {
-            opened.append(1, Batch.encode(owner.rules(), stamped.shardMicros(), -1, piece, List.of()));
+            opened.append(1, openingBatch(piece));
         }
+        carryPending(opened);
+        return opened;
+    }
+
+    private byte[] openingBatch(byte[] piece) {
+        return Batch.encode(owner.rules(), stamped.shardMicros(), -1, piece, List.of());
+    }
+
+    private void carryPending(OpenSegment into) {
         for (Batch batch : queue.pending()) {
-            if (batch.position() >= start) {
-                opened.carry(batch);
+            if (batch.position() >= into.segment.start()) {
+                into.carry(batch);
             }
         }
-        return opened;
     }
 
     private Segment.End end(long length, long bytes) {

@@ -1,5 +1,6 @@
 package dev.shardlog.objectstore;
 
+import dev.shardlog.runtime.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -129,5 +130,19 @@ class FullStoreTest {
         assertThat(store.nodes[0].local().space().logBytes()).isGreaterThan(800_000);
 
         world.await(store.put(0, "c/snapshots/1", 80_000));
+    }
+
+    @Test
+    void anUploadThatCleanupWaitsForMayUseTheReserve() {
+        for (int node = 0; node < 3; node++) {
+            store.disk(node).setCapacity(store.disk(node).usedBytes() + SimStore.TUNING.reserveBytes());
+        }
+        byte[] contents = BucketContract.bytes(100);
+        int checksum = Bytes.crc32c(contents, 0, contents.length);
+        Quorums quorums = store.nodes[0].quorums();
+        assertThatThrownBy(() -> world.await(quorums.put("c/log/shared/1", contents, checksum))).hasMessageContaining("full");
+
+        world.await(quorums.put("c/log/shared/2", contents, checksum, true));
+        assertThat(world.await(store.get(1, "c/log/shared/2"))).contains(100);
     }
 }

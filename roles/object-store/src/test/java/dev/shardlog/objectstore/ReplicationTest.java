@@ -1,5 +1,6 @@
 package dev.shardlog.objectstore;
 
+import java.util.concurrent.Future;
 import static dev.shardlog.objectstore.BucketContract.failureOf;
 import static dev.shardlog.objectstore.SimStore.name;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -373,5 +374,19 @@ class ReplicationTest {
                     .isTrue();
             world.runFor(Duration.ofSeconds(2));
         }
+    }
+
+    @Test
+    void aLargeObjectGetsThroughANarrowLinkBetweenNodes() {
+        world.wires().drop(sent -> sent.request() instanceof StoreMessages.StoreFetch);
+        CompletableFuture<KeyVersion> put = new CompletableFuture<>();
+        for (int attempt = 0; attempt < 3 && put.state() != Future.State.SUCCESS; attempt++) {
+            Wires.Rule narrow = world.wires().hold(sent -> sent.request() instanceof StoreWrite);
+            put = store.put(0, "large" + attempt, 1 << 20);
+            world.runFor(Duration.ofSeconds(8));
+            narrow.lift();
+            world.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(put).isCompleted();
     }
 }

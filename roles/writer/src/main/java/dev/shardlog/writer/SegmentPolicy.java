@@ -55,6 +55,7 @@ final class SegmentPolicy {
     private final WriterTuning tuning;
     private final Runnable steerSoon;
     private final CheckpointPacer pacer;
+ private final ReserveCuts reserveCuts;
     private boolean askingMetadata;
 
     /** Whether the metadata has answered since the last round. */
@@ -72,16 +73,26 @@ final class SegmentPolicy {
         this.loop = loop;
         this.metadata = metadata;
         this.backends = backends;
-        this.tuning = tuning;
+        this.tuning = tuning; this.reserveCuts = new ReserveCuts(loop);
         this.pacer = new CheckpointPacer(
                 loop, tuning.unreleasedBytes() / CHECKPOINT_PARTS, tuning.tableBytes() / TABLE_PARTS);
+    }
+
+    /** Where a takeover goes on. A full backend is better than none, since the shard can then let cleanup free it. */
+    Optional<Destination> destination(Shard shard) {
+        Segment open = shard.chain().open();
+        return bestPlace(shard).or(() -> open == null ? Optional.empty() : reserveOf(open.backend(), shard));
+    }
+
+    private Optional<Destination> reserveOf(String backend, Shard shard) {
+        return backends.apply(backend).placeIfFull(shard.number()).map(placement -> new Destination(backend, placement));
     }
 
     /**
      * The backend in the best standing that can take appends. Among equals that is the target, then the one that the shard
      * is on. Others are considered only when one of those two is suspect, and one that is suspect or out of reach is not worth moving to.
      */
-    Optional<Destination> destination(Shard shard) {
+    private Optional<Destination> bestPlace(Shard shard) {
         Segment open = shard.chain().open();
         String present = open == null ? shard.target() : open.backend();
         if (isTrusted(shard.target()) && isTrusted(present)) {
@@ -136,7 +147,14 @@ final class SegmentPolicy {
         if (!log.canCut()) {
             return;
         }
-        Optional<Destination> wanted = destination(metadata.state().shard(log.shard()));
+        Shard shard = metadata.state().shard(log.shard());
+        Optional<Destination> wanted = bestPlace(shard);
+        String present = log.segment().backend();
+        if (wanted.filter(place -> !place.backend().equals(present) || isTrusted(present)).isEmpty()
+                && metadata.reachable()
+                && ReserveCuts.isDue(log, shard.chain(), isDueToRoll(log, Duration.ZERO))) {
+            reserveOf(present, shard).ifPresent(at -> reserveCuts.start(log, at));
+        }
         // A shard whose own checkpoint is stuck may be what fills the room, and only its cut can free that.
         if (wanted.isEmpty()
                 || (log.unconfirmedOpening() == null
@@ -158,7 +176,7 @@ final class SegmentPolicy {
             owned.lead(null);
             if (!log.isBridging()
                     && !log.current().isBroken()
-                    && (log.current().lacksCopy() || isDueToRoll(log))
+                    && (log.current().lacksCopy() || isDueToRoll(log, log.lag()))
                     && metadata.reachable()
                     && mayRoll()
                     && pacer.admits()) {
@@ -199,14 +217,14 @@ final class SegmentPolicy {
         return leadIn.isOver();
     }
 
-    private boolean isDueToRoll(ShardLog log) {
+    private boolean isDueToRoll(ShardLog log, Duration lag) {
         long ageMillis = Math.clamp(
                 metadata.state().settings().retentionMillis() / 2,
                 tuning.minSegmentAge(log.current().bytes()).toMillis(),
                 MAX_SEGMENT_AGE.toMillis());
         ageMillis -= ageMillis * (log.shard() % ROLL_GROUPS) / (4 * ROLL_GROUPS);
         ageMillis = Math.max(ageMillis, overdueMillis(log.shard()) / HELD_BACK_DIVISOR);
-        if (log.lag().compareTo(LONG_LAG) > 0) {
+        if (lag.compareTo(LONG_LAG) > 0) {
             ageMillis += ROLL_PUT_OFF.toMillis();
         }
         return log.tail() > log.segment().start()
