@@ -1,5 +1,6 @@
 package dev.shardlog.objectstore;
 
+import dev.shardlog.bucket.PutPatience;
 import static dev.shardlog.bucket.Holders.COPIES;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -33,6 +34,7 @@ final class StorePeers {
     private final Network bulk;
     private final List<Address> addresses;
     private final int self;
+ private final List<PutPatience> patiences;
     private final Map<Class<?>, Function<Request<?>, CompletableFuture<?>>> handlers = new HashMap<>();
 
     /** Large objects travel on the connections of {@code bulk}, so that nothing else waits behind them. */
@@ -41,7 +43,7 @@ final class StorePeers {
         this.network = network;
         this.bulk = bulk;
         this.addresses = addresses;
-        this.self = self;
+        this.self = self; this.patiences = addresses.stream().map(address -> new PutPatience(loop, TIMEOUT)).toList();
     }
 
     int count() {
@@ -95,9 +97,12 @@ final class StorePeers {
     <R> CompletableFuture<R> call(int node, Request<R> request) {
         var handler = handlers.get(request.getClass());
         if (node != self || handler == null) {
-            return (isBulk(request) ? bulk : network)
-                    .call(addresses.get(node), request, TIMEOUT)
-                    .thenApply(answer -> requireFrom(node, answer));
+            PutPatience patience = patiences.get(node);
+            return patience.run(bytesOf(request), allowed -> (isBulk(request) ? bulk : network).call(addresses.get(node), request, allowed))
+                    .thenApply(answer -> {
+                        patience.answered();
+                        return requireFrom(node, answer);
+                    });
         }
         try {
             return (CompletableFuture<R>) handler.apply(request);
@@ -123,6 +128,15 @@ final class StorePeers {
     /** Whether a peer's answer was refused because its list of processes is another. */
     static boolean isMislisted(Failure failure) {
         return failure.label().equals(MISLISTED);
+    }
+
+    private static int bytesOf(Request<?> request) {
+        return switch (request) {
+            case StoreWrite write -> write.contents().length;
+            case StoreFetch fetch -> fetch.length();
+            case StoreSalvage salvage -> salvage.length();
+            default -> 0;
+        };
     }
 
     private static boolean isBulk(Request<?> request) {
