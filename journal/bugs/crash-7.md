@@ -10,12 +10,14 @@
 
 **Fix, of the reads.** A store fetches at most 32 MiB for large reads at a time, and refuses one that has queued for 5 s. Reads of up to 256 KiB do not queue.
 
-**Fix, of the tombstones.** When one store has long been silent to all the others, they reach a horizon among themselves, and let tombstones go. The absent one comes back with deleted objects although it is caught up,
+**Fix, of the tombstones.** When one store has been silent to all the others for 5 s, they reach a horizon among themselves, and let tombstones go. The absent one comes back with deleted objects although it is caught up,
 so a witness now outvotes it, in reads too, and also beside an old disk. `StoreReplica` has the rules that keep a witness true.
 
 **Option not taken.** Keeping tombstones on disk changes no protocol, but each lookup and listing would have to read them, and the disk would fill instead.
 
 **Found on paper, before it was built.** A put that only the absent store has, over an older object, would have been dropped there, which made that store a witness against the older object. So a holder that has any object of the key is no witness.
+
+**Wrong guess.** The others first waited a minute, and the pause between comparisons grew with the tombstones too. The case on real processes, which sends hours of deletes in minutes, still ran out of heap.
 
 **Looked at too.** The HTTP server already bounds answers that wait for slow downloaders. `Compactor` fetched up to 64 ranges at once, gaps included, outside its share; they now have a share of their own.
 

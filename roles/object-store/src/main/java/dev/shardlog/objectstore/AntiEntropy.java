@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AntiEntropy {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
-    /** Keeps the share of time spent comparing about level as the store grows. */
+    /** Keeps the share of time spent comparing about level as the store grows. Tombstones do not count, since only passes remove them. */
     private static final Duration PAUSE_PER_KEY = Duration.ofNanos(50_000);
 
     private static final int PARALLEL_COPIES = 4;
@@ -111,7 +111,7 @@ final class AntiEntropy {
                     replica.raiseFloor(nextFloor);
                     nextFloor = pass.clock;
                     replica.raiseClock(nextFloor);
-                    pause(tuning.passPause().plus(PAUSE_PER_KEY.multipliedBy(local.size())));
+                    pause(tuning.passPause().plus(PAUSE_PER_KEY.multipliedBy(local.objects())));
                 },
                 failure -> {
                     watch.failed();

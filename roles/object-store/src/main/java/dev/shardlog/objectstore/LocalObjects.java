@@ -60,7 +60,8 @@ final class LocalObjects {
     private final NavigableSet<String> damaged = new TreeSet<>(KeyVersion.KEY_ORDER);
     private final Strays strays = new Strays();
     private final List<HeldFile> dropped = new ArrayList<>();
-    private long newestVersion;
+    private int objects;
+ private long newestVersion;
     private long damageFound;
 
     /** Reads the inventory, and the header of every file that it does not list, so it blocks. */
@@ -190,6 +191,11 @@ final class LocalObjects {
 
     int size() {
         return copies.size();
+    }
+
+    /** The keys that have no tombstone. */
+    int objects() {
+        return objects;
     }
 
     /** The keys whose copy here is known to be damaged or hollow. */
@@ -410,7 +416,8 @@ final class LocalObjects {
     private void put(Copy copy) {
         KeyVersion entry = copy.entry();
         newestVersion = Math.max(newestVersion, entry.version());
-        Copy replaced = copies.put(entry.key(), copy);
+        objects += entry.live() ? 1 : 0;
+ Copy replaced = copies.put(entry.key(), copy);
         if (replaced != null) {
             forget(replaced);
         }
@@ -422,7 +429,8 @@ final class LocalObjects {
     }
 
     private void forget(Copy copy) {
-        damaged.remove(copy.entry().key());
+        objects -= copy.entry().live() ? 1 : 0;
+ damaged.remove(copy.entry().key());
         if (copy.item() != null) {
             inventory.remove(copy.item());
         }

@@ -13,5 +13,5 @@ import java.time.Duration;
 public record StoreTuning(
         int pageEntries, Duration passPause, Duration absence, long scrubBytesPerSecond, long reserveBytes) {
     public static final StoreTuning DEFAULT =
-            new StoreTuning(1000, Duration.ofSeconds(1), Duration.ofMinutes(1), 8 << 20, 256 << 20);
+            new StoreTuning(1000, Duration.ofSeconds(1), Duration.ofSeconds(5), 8 << 20, 256 << 20);
 }
