@@ -49,7 +49,7 @@ public final class Broker {
 
     private void serve(Network network, BlockStore store, ReceiptFiles receipts) {
         network.serve(AppendBlocks.class, request -> append(store, receipts, request, false));
- network.serve(StoreInReserve.class, request -> append(store, receipts, request.append(), true));
+        network.serve(StoreInReserve.class, request -> append(store, receipts, request.append(), true));
         network.serve(SealSegment.class, request -> {
             requireName(request.broker());
             return seal(store, receipts, request.segment());

@@ -1,25 +1,25 @@
 package dev.shardlog.broker;
 
-import dev.shardlog.runtime.Futures;
-import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Done;
-import dev.shardlog.loglet.Placement.Holder;
-import dev.shardlog.loglet.Block;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.Registry.Server;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** A node's handle on a cluster of at least three {@link Broker}s. */
 public final class BrokerBackend implements Backend {
@@ -68,7 +68,8 @@ public final class BrokerBackend implements Backend {
         List<Server> servers = peers.registry().servers();
         return servers.stream().noneMatch(this::isFull)
                 ? Optional.empty()
-                : Placements.choose(shard, peers.registry().rank(shard), servers, server -> isUsable(server) || isFull(server));
+                : Placements.choose(
+                        shard, peers.registry().rank(shard), servers, server -> isUsable(server) || isFull(server));
     }
 
     @Override
@@ -88,7 +89,11 @@ public final class BrokerBackend implements Backend {
                             }
                         }))
                 .toList();
-        peers.loop().after(Futures.all(calls), () -> durable.completeExceptionally(Failure.unknown("too few brokers have stored segment " + segment)));
+        peers.loop()
+                .after(
+                        Futures.all(calls),
+                        () -> durable.completeExceptionally(
+                                Failure.unknown("too few brokers have stored segment " + segment)));
         return durable;
     }
 

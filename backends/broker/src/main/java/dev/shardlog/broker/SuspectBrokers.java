@@ -1,8 +1,5 @@
 package dev.shardlog.broker;
 
-
-import java.util.HashSet;
-import java.util.Set;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.Registry.Server;
@@ -10,7 +7,9 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.PeerHealth;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +26,7 @@ final class SuspectBrokers {
 
     private final BrokerPeers peers;
     private final PeerHealth<Holder> health;
- private final Set<Holder> full = new HashSet<>();
+    private final Set<Holder> full = new HashSet<>();
 
     SuspectBrokers(BrokerPeers peers, Runnable onChange) {
         this.peers = peers;
@@ -57,7 +56,8 @@ final class SuspectBrokers {
 
     private CompletableFuture<?> probe(Holder holder) {
         if (!isCurrent(holder)) {
-            health.forget(holder); full.remove(holder);
+            health.forget(holder);
+            full.remove(holder);
             return Done.now();
         }
         AppendBlocks nothing = new AppendBlocks(holder.incarnation(), new byte[0], List.of());

@@ -1,6 +1,5 @@
 package dev.shardlog.objectlog;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -40,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Proving a bucket. It is tested here because the simulated store depends on the bucket's module. */
 class CheckedBucketTest {
@@ -58,7 +58,8 @@ class CheckedBucketTest {
     private final SimBucket wrong = new SimBucket(world);
     private final List<Registry.Linked> stored = new ArrayList<>();
     private final Map<String, SimNode> running = new TreeMap<>();
-    private boolean metadataIsDown; private boolean isSharerDown;
+    private boolean metadataIsDown;
+    private boolean isSharerDown;
     private Flaw flaw = Flaw.NONE;
     private Optional<String> recorded = Optional.empty();
 
@@ -94,7 +95,8 @@ class CheckedBucketTest {
                                 .filter(other -> !other.equals(node))
                                 .map(SimNode::address)
                                 .toList(),
-                        () -> isSharerDown, ObjectLog.DATA_PREFIX,
+                        () -> isSharerDown,
+                        ObjectLog.DATA_PREFIX,
                         () -> ObjectLog.tracesOf(stored),
                         ObjectLog.TRIAL_PERIOD));
     }

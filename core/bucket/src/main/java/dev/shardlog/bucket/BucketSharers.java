@@ -67,7 +67,9 @@ final class BucketSharers {
 
     /** Whether every other node that is up says that it finds an object. */
     CompletableFuture<Boolean> allFind(String key) {
-        return Futures.all(others.get().stream().map(node -> network.call(node, new HasKey(key), PATIENCE)).toList())
+        return Futures.all(others.get().stream()
+                        .map(node -> network.call(node, new HasKey(key), PATIENCE))
+                        .toList())
                 .thenApply(answers -> answers.stream().allMatch(Sighting::found));
     }
 

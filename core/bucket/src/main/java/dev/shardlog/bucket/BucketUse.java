@@ -1,10 +1,10 @@
 package dev.shardlog.bucket;
 
-import java.util.function.BooleanSupplier;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Register;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -19,7 +19,8 @@ import java.util.function.Supplier;
  */
 public record BucketUse(
         Register record,
-        Supplier<List<Address>> sharers, BooleanSupplier isSharerDown,
+        Supplier<List<Address>> sharers,
+        BooleanSupplier isSharerDown,
         String dataPrefix,
         Supplier<List<String>> expected,
         Duration trialPeriod) {}

@@ -145,7 +145,9 @@ public final class CheckedBucket implements Bucket {
             loop.when(renewed, waited::complete, waited::completeExceptionally);
             loop.schedule(loop.timings().metadataHedge(), () -> {
                 if (!waited.isDone() && !use.isSharerDown().getAsBoolean()) {
-                    loop.detach(label.next().thenCompose(sharers::allFind).thenApply(agreed -> agreed && waited.complete(Done.DONE)));
+                    loop.detach(label.next()
+                            .thenCompose(sharers::allFind)
+                            .thenApply(agreed -> agreed && waited.complete(Done.DONE)));
                 }
             });
         }

@@ -1,10 +1,10 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.loglet.Registry.Liveness;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Register;
@@ -86,7 +86,10 @@ public final class BucketRecord implements Register {
     /** Whether another node that uses this bucket is down, and has not been declared lost. */
     public boolean isDownBesides(String name) {
         return metadata.state().members().values().stream()
-                .anyMatch(member -> !member.up() && member.liveness() != Liveness.LOST && uses.test(member) && !member.name().equals(name));
+                .anyMatch(member -> !member.up()
+                        && member.liveness() != Liveness.LOST
+                        && uses.test(member)
+                        && !member.name().equals(name));
     }
 
     private Optional<String> valueIn(ClusterState state) {

@@ -1,11 +1,11 @@
 package dev.shardlog.log;
 
-import dev.shardlog.runtime.Done;
 import static dev.shardlog.runtime.Invariants.require;
 
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Loglet;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,9 @@
 package dev.shardlog.log;
 
-import dev.shardlog.loglet.Block;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
@@ -15,7 +13,9 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -253,7 +253,8 @@ public final class ShardLog {
         OpenSegment old = current();
         long start = old.durableUntil();
         List<byte[]> opening = opening(start);
-        Segment segment = Segment.open(newSegmentId(), at.backend(), at.placement(), start).openingWith(opening.size());
+        Segment segment = Segment.open(newSegmentId(), at.backend(), at.placement(), start)
+                .openingWith(opening.size());
         List<Block> blocks = new ArrayList<>();
         opening.forEach(piece -> blocks.add(Block.frame(segment.id(), blocks.size(), 1, openingBatch(piece))));
         int bytes = Block.sizeOf(blocks);

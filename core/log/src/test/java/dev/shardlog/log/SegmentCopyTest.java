@@ -53,7 +53,8 @@ class SegmentCopyTest {
 
                 @Override
                 public CompletableFuture<List<Block>> read(long offset, long limit, int maxBytes) {
-                    return completedFuture(List.of(Block.of(segment, offset, 1, new byte[BLOCK_BYTES - Block.HEADER_BYTES])));
+                    return completedFuture(
+                            List.of(Block.of(segment, offset, 1, new byte[BLOCK_BYTES - Block.HEADER_BYTES])));
                 }
             };
         }
@@ -91,7 +92,8 @@ class SegmentCopyTest {
                         node,
                         memory,
                         name -> backend,
-                        Segment.open(new SegmentId(shard, 1, 0), "old", PLACE, 0).ended(new Segment.End(BLOCKS, 0, 0)),
+                        Segment.open(new SegmentId(shard, 1, 0), "old", PLACE, 0)
+                                .ended(new Segment.End(BLOCKS, 0, 0)),
                         Chain.copyId(shard, 0),
                         new Destination("new", PLACE),
                         () -> 1 << 20))

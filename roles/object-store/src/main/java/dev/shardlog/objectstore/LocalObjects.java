@@ -61,7 +61,7 @@ final class LocalObjects {
     private final Strays strays = new Strays();
     private final List<HeldFile> dropped = new ArrayList<>();
     private int objects;
- private long newestVersion;
+    private long newestVersion;
     private long damageFound;
 
     /** Reads the inventory, and the header of every file that it does not list, so it blocks. */
@@ -417,7 +417,7 @@ final class LocalObjects {
         KeyVersion entry = copy.entry();
         newestVersion = Math.max(newestVersion, entry.version());
         objects += entry.live() ? 1 : 0;
- Copy replaced = copies.put(entry.key(), copy);
+        Copy replaced = copies.put(entry.key(), copy);
         if (replaced != null) {
             forget(replaced);
         }
@@ -430,7 +430,7 @@ final class LocalObjects {
 
     private void forget(Copy copy) {
         objects -= copy.entry().live() ? 1 : 0;
- damaged.remove(copy.entry().key());
+        damaged.remove(copy.entry().key());
         if (copy.item() != null) {
             inventory.remove(copy.item());
         }

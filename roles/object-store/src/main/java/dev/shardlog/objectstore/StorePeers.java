@@ -1,10 +1,10 @@
 package dev.shardlog.objectstore;
 
-import dev.shardlog.bucket.PutPatience;
 import static dev.shardlog.bucket.Holders.COPIES;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.bucket.Holders;
+import dev.shardlog.bucket.PutPatience;
 import dev.shardlog.objectstore.StoreMessages.Fetched;
 import dev.shardlog.objectstore.StoreMessages.Page;
 import dev.shardlog.objectstore.StoreMessages.Standing;
@@ -34,7 +34,7 @@ final class StorePeers {
     private final Network bulk;
     private final List<Address> addresses;
     private final int self;
- private final List<PutPatience> patiences;
+    private final List<PutPatience> patiences;
     private final Map<Class<?>, Function<Request<?>, CompletableFuture<?>>> handlers = new HashMap<>();
 
     /** Large objects travel on the connections of {@code bulk}, so that nothing else waits behind them. */
@@ -43,7 +43,10 @@ final class StorePeers {
         this.network = network;
         this.bulk = bulk;
         this.addresses = addresses;
-        this.self = self; this.patiences = addresses.stream().map(address -> new PutPatience(loop, TIMEOUT)).toList();
+        this.self = self;
+        this.patiences = addresses.stream()
+                .map(address -> new PutPatience(loop, TIMEOUT))
+                .toList();
     }
 
     int count() {
@@ -98,7 +101,9 @@ final class StorePeers {
         var handler = handlers.get(request.getClass());
         if (node != self || handler == null) {
             PutPatience patience = patiences.get(node);
-            return patience.run(bytesOf(request), allowed -> (isBulk(request) ? bulk : network).call(addresses.get(node), request, allowed))
+            return patience.run(
+                            bytesOf(request),
+                            allowed -> (isBulk(request) ? bulk : network).call(addresses.get(node), request, allowed))
                     .thenApply(answer -> {
                         patience.answered();
                         return requireFrom(node, answer);

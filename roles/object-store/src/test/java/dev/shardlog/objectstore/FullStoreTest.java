@@ -1,11 +1,11 @@
 package dev.shardlog.objectstore;
 
-import dev.shardlog.runtime.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.objectstore.StoreMessages.Span;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
@@ -140,7 +140,8 @@ class FullStoreTest {
         byte[] contents = BucketContract.bytes(100);
         int checksum = Bytes.crc32c(contents, 0, contents.length);
         Quorums quorums = store.nodes[0].quorums();
-        assertThatThrownBy(() -> world.await(quorums.put("c/log/shared/1", contents, checksum))).hasMessageContaining("full");
+        assertThatThrownBy(() -> world.await(quorums.put("c/log/shared/1", contents, checksum)))
+                .hasMessageContaining("full");
 
         world.await(quorums.put("c/log/shared/2", contents, checksum, true));
         assertThat(world.await(store.get(1, "c/log/shared/2"))).contains(100);

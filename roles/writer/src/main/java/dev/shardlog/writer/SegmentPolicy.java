@@ -55,7 +55,7 @@ final class SegmentPolicy {
     private final WriterTuning tuning;
     private final Runnable steerSoon;
     private final CheckpointPacer pacer;
- private final ReserveCuts reserveCuts;
+    private final ReserveCuts reserveCuts;
     private boolean askingMetadata;
 
     /** Whether the metadata has answered since the last round. */
@@ -73,7 +73,8 @@ final class SegmentPolicy {
         this.loop = loop;
         this.metadata = metadata;
         this.backends = backends;
-        this.tuning = tuning; this.reserveCuts = new ReserveCuts(loop);
+        this.tuning = tuning;
+        this.reserveCuts = new ReserveCuts(loop);
         this.pacer = new CheckpointPacer(
                 loop, tuning.unreleasedBytes() / CHECKPOINT_PARTS, tuning.tableBytes() / TABLE_PARTS);
     }
@@ -85,7 +86,9 @@ final class SegmentPolicy {
     }
 
     private Optional<Destination> reserveOf(String backend, Shard shard) {
-        return backends.apply(backend).placeIfFull(shard.number()).map(placement -> new Destination(backend, placement));
+        return backends.apply(backend)
+                .placeIfFull(shard.number())
+                .map(placement -> new Destination(backend, placement));
     }
 
     /**
@@ -150,7 +153,8 @@ final class SegmentPolicy {
         Shard shard = metadata.state().shard(log.shard());
         Optional<Destination> wanted = bestPlace(shard);
         String present = log.segment().backend();
-        if (wanted.filter(place -> !place.backend().equals(present) || isTrusted(present)).isEmpty()
+        if (wanted.filter(place -> !place.backend().equals(present) || isTrusted(present))
+                        .isEmpty()
                 && metadata.reachable()
                 && ReserveCuts.isDue(log, shard.chain(), isDueToRoll(log, Duration.ZERO))) {
             reserveOf(present, shard).ifPresent(at -> reserveCuts.start(log, at));

@@ -114,7 +114,8 @@ final class SimRoles {
                 presence,
                 new BucketUse(
                         record,
-                        () -> record.usersBesides(node.name()), () -> record.isDownBesides(node.name()),
+                        () -> record.usersBesides(node.name()),
+                        () -> record.isDownBesides(node.name()),
                         ObjectLog.DATA_PREFIX,
                         () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
                         ObjectLog.TRIAL_PERIOD));
@@ -132,7 +133,8 @@ final class SimRoles {
                 presence,
                 new BucketUse(
                         record,
-                        () -> record.usersBesides(node.name()), () -> record.isDownBesides(node.name()),
+                        () -> record.usersBesides(node.name()),
+                        () -> record.isDownBesides(node.name()),
                         SnapshotPointers.PREFIX,
                         List::of,
                         TRIAL_PERIOD));

@@ -1,12 +1,5 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.protocol.Ack;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,12 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
-
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Backends that fill up before any segment has ended. */
 class FullOfOpenSegmentsTest {
@@ -67,31 +66,44 @@ class FullOfOpenSegmentsTest {
     @MethodSource("cases")
     void soItDoesUnderWritesThatWait(String backend, Meanwhile meanwhile) {
         Scene scene = new Scene(1, new SimCluster.Shape(SHARDS, 3, 1, 2, 3, 1, 0, Duration.ofDays(2)), backend);
-        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(backend.equals(BROKERS) ? OBJECTS : BROKERS, true)));
+        scene.world.await(
+                scene.clients.commit(new OrderCommand.Exclude(backend.equals(BROKERS) ? OBJECTS : BROKERS, true)));
         scene.allowCleanup();
         Scene.Call first = scene.call(0);
         Ack firstAck = first.await();
         for (int shard = 0; shard < SHARDS; shard++) {
             List<Write> writes = List.of(scene.history.newWrite(shard, scene.clients.idIn(shard), WRITE_BYTES));
-            scene.clients.record(writes, scene.world.await(scene.router.appendNumbered(ProducerId.issue(scene.app), 1, writes, Duration.ofSeconds(2))));
+            scene.clients.record(
+                    writes,
+                    scene.world.await(scene.router.appendNumbered(
+                            ProducerId.issue(scene.app), 1, writes, Duration.ofSeconds(2))));
         }
-        scene.cluster.names(Role.BROKER).forEach(name -> scene.cluster.node(name).disk().setCapacity(2 << 20));
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).disk().setCapacity(2 << 20));
         scene.cluster.bucket().setCapacity(SHARDS * WRITE_BYTES / 2);
         scene.runMillis(2000);
-        List<Scene.Call> waiting = IntStream.range(0, SHARDS).mapToObj(scene::call).toList();
-        var refused = waiting.stream().map(call -> call.attempt(Duration.ofSeconds(1))).toList();
+        List<Scene.Call> waiting =
+                IntStream.range(0, SHARDS).mapToObj(scene::call).toList();
+        var refused = waiting.stream()
+                .map(call -> call.attempt(Duration.ofSeconds(1)))
+                .toList();
         scene.runMillis(15_000);
         assertThat(refused).allMatch(CompletableFuture::isCompletedExceptionally);
         switch (meanwhile) {
             case NOTHING -> {}
             case A_WRITER_DIES -> scene.cluster.node(scene.owner(0)).kill();
             case THE_WRITERS_RESTART -> scene.cluster.names(Role.WRITER).forEach(scene.cluster::reboot);
-            case THE_SERVERS_RESTART -> scene.cluster.names(Role.BROKER, Role.OBJECT_LOG).forEach(scene.cluster::reboot);
+            case THE_SERVERS_RESTART ->
+                scene.cluster.names(Role.BROKER, Role.OBJECT_LOG).forEach(scene.cluster::reboot);
         }
         scene.runMillis(15_000);
 
         scene.world.await(scene.clients.commit(new SettingsCommand.Configure(null, 1000L)));
-        scene.until("cleanup of every shard", () -> scene.cluster.state().shards().stream().allMatch(shard -> shard.chain().head() > 0));
+        scene.until(
+                "cleanup of every shard",
+                () -> scene.cluster.state().shards().stream()
+                        .allMatch(shard -> shard.chain().head() > 0));
         scene.cluster.names(Role.WRITER).forEach(scene.cluster::reboot);
         waiting.forEach(Scene.Call::await);
         assertThat(first.await()).isEqualTo(firstAck);
@@ -99,6 +111,7 @@ class FullOfOpenSegmentsTest {
     }
 
     static Stream<Arguments> cases() {
-        return Stream.of(BROKERS, OBJECTS).flatMap(backend -> Stream.of(Meanwhile.values()).map(each -> Arguments.of(backend, each)));
+        return Stream.of(BROKERS, OBJECTS)
+                .flatMap(backend -> Stream.of(Meanwhile.values()).map(each -> Arguments.of(backend, each)));
     }
 }

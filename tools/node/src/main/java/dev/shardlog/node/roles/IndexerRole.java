@@ -51,7 +51,8 @@ final class IndexerRole {
                 host.presence(),
                 new BucketUse(
                         record,
-                        () -> record.usersBesides(host.presence().name()), () -> record.isDownBesides(host.presence().name()),
+                        () -> record.usersBesides(host.presence().name()),
+                        () -> record.isDownBesides(host.presence().name()),
                         SnapshotPointers.PREFIX,
                         () -> host.metadata().state().values(SnapshotPointers.PREFIX).keySet().stream()
                                 .map(pointer -> pointer + "/")

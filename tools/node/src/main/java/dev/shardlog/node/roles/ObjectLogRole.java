@@ -28,7 +28,8 @@ final class ObjectLogRole {
                     host.presence(),
                     new BucketUse(
                             record,
-                            () -> record.usersBesides(node.config().name()), () -> record.isDownBesides(node.config().name()),
+                            () -> record.usersBesides(node.config().name()),
+                            () -> record.isDownBesides(node.config().name()),
                             ObjectLog.DATA_PREFIX,
                             () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
                             ObjectLog.TRIAL_PERIOD));
