@@ -8,7 +8,7 @@
 | Appends are lost while knocks pass | 4 s | The shard moves only after 3 s without a release |
 | A cold node's `_append` | 2.85 s | Not traced |
 | A writer freezes within 5 s of joining | 2.5 s | **Fixed.** `FailureDetector` gave every new node that long. A writer that owns shards now gets 0.7 s, if another has settled |
-| Only the metadata members can call a writer | 3 s | **Fixed.** Its witnesses waited 2.5 s, in case it was only paused. They now wait 1.2 s, and the leader leaves out a writer that it saw stall |
+| Only the metadata members can call a writer | 3 s | **Fixed.** Its witnesses waited 2.5 s, in case it was only paused. They now wait 0.8 s (with 1.2 s, a write took 2.25 s on busy cores), and the leader leaves out a writer that it saw stall |
 | A writer is cut off from both backends | 1.1 s | Unknown |
 
 A slow store is also left and rejoined again and again. One cause is mended: early second copies used up the credit, and left none for a batch that was really late (`Hedging.spend`).

@@ -158,7 +158,7 @@ public record Timings(double scale) {
 
     /** The same for a writer that the metadata leader reaches, and that other writers try because a client does not. */
     public Duration seclusion() {
-        return millis(1200);
+        return millis(800);
     }
 
     /** How long a takeover may take before it announces its first segment, so as to overlap its seal and its commit. */
