@@ -1,5 +1,7 @@
 # loss-2: writes that met the end of an index or alias were acknowledged, and vanished
 
+**Open in part;** the end says which.
+
 **Found by** the testers of clients and of the record of requests, who were models. A feed lost writes whenever its alias was removed, with no fault. While one shard
 held a deletion up, every write to that name was lost.
 
@@ -27,5 +29,20 @@ taken out, as do `aWriterThatMissedADeletionBeforeAnOutageTakesWritesToOtherInde
 **Cost,** not measured. From a deletion until the next change of names, senders look at the names in each entry, and so do writers while it is unfinished. A Java client of 0.3.0 says nothing of its names,
 so all its writes wait at a writer that has missed a change. The table of aliases and `Append` each have one more field.
 
-**Left.** After a `DELETE` has got 503, a sender and a writer that have both not heard of it can still log a write in the old index. That ends when the writer hears, or loses its shards.
-If a shard has forgotten the drops' producer, its writes to that name wait for the end of the deletion.
+**Writes after a 503.** A later tester, a model, lost every write that was sent after a `DELETE` had got 503, to a lone writer that was paused or to writers that were cut off from the metadata. The 503 meant just that they had not heard of it.
+
+- A gateway whose fence fails now tells every writer which names are ending (`EndingNames`). One that is behind holds writes to those, and only those, until it has caught up.
+- A writer that has been paused for 5 s reads the metadata before it logs anything new, and waits up to 1 s for that. It is in the writer, since Java clients pass no gateway.
+
+`UnheardDeletionTest` has a test for each. The cost is that round trip after a long pause, or 1 s without the metadata.
+
+**Open.** A writer that neither the metadata nor any gateway reaches, and that no heir seals, still logs such writes in the old index. `UnheardDeletionTest.norIsAnythingLostIfNoGatewayReachesItEither` is expected to fail.
+That writer sees just what it would in an outage of the metadata, in which it must take writes (W7). Three ways round were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| Fence first, and store the deletion only then | It closes the hole, but a 503 would no longer mean that the cluster finishes the deletion (X10, A4) |
+| Have the gateway seal the writer's segments | With no heir, a deletion would stop every index of those shards |
+| List the lost writes as rejections | An indexer cannot tell them from those that the deletion was meant for, except by clocks |
+
+**Left.** If a shard has forgotten the drops' producer, its writes to that name wait for the end of the deletion.

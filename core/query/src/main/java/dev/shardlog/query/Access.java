@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.runtime.Network;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -20,6 +21,7 @@ final class Access {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
     final Loop loop;
+    final Network network;
     final Metadata metadata;
 
     /** The node that the clients run in, whose zone they prefer. */
@@ -31,10 +33,12 @@ final class Access {
 
     Access(
             Loop loop,
+            Network network,
             Metadata metadata,
             String node,
             Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
         this.loop = loop;
+        this.network = network;
         this.metadata = metadata;
         this.node = node;
         this.tails = tails;

@@ -1,5 +1,7 @@
 package dev.shardlog.query;
 
+import dev.shardlog.protocol.EndingNames;
+import dev.shardlog.cluster.Role;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -34,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 final class DropFinisher {
     private static final Duration PATROL = Duration.ofSeconds(3);
     private static final Duration APPEND_PATIENCE = Duration.ofSeconds(2);
+    private static final Duration WARNING_GAP = Duration.ofSeconds(1);
     private static final int SWEPT_CHARS = 1 << 19;
 
     private final Access access;
@@ -42,6 +45,8 @@ final class DropFinisher {
     private final long startedNs;
     private Set<String> seenBefore = Set.of();
     private long fencedVersion;
+    private long warnedVersion;
+    private long warnedNs;
 
     DropFinisher(Access access, IndexClient.Log log) {
         this.access = access;
@@ -92,12 +97,26 @@ final class DropFinisher {
     /** One attempt to see that no shard logs writes by aliases older than this state's. */
     CompletableFuture<Done> fence(ClusterState state) {
         long version = AliasHistory.storedVersion(state);
-        return version <= fencedVersion
-                ? Done.now()
-                : log.fenceAliases(version, deadlineNs()).thenApply(fenced -> {
-                    fencedVersion = Math.max(fencedVersion, version);
-                    return Done.DONE;
-                });
+        if (version <= fencedVersion) {
+            return Done.now();
+        }
+        CompletableFuture<?> fencing = log.fenceAliases(version, deadlineNs());
+        access.loop.when(fencing, fenced -> {}, failure -> warnWriters());
+        return fencing.thenApply(fenced -> {
+            fencedVersion = Math.max(fencedVersion, version);
+            return Done.DONE;
+        });
+    }
+
+    /** One that the metadata does not reach takes writes, even to a shard that it has lost, until an heir has sealed that. */
+    private void warnWriters() {
+        ClusterState state = access.metadata.state();
+        EndingNames ending = AliasHistory.endingNames(state);
+        if (!ending.names().isEmpty() && (ending.aliases() > warnedVersion || access.loop.hasElapsed(warnedNs, WARNING_GAP))) {
+            warnedNs = access.loop.nowNs();
+            warnedVersion = ending.aliases();
+            state.members(Role.WRITER).forEach(writer -> access.loop.detach(access.network.call(writer.address(), ending, ReplicaSelector.PATIENCE)));
+        }
     }
 
     private long deadlineNs() {

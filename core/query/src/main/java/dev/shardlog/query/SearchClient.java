@@ -46,7 +46,7 @@ public final class SearchClient {
             Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails,
             SearchMemory memory,
             String node) {
-        this.access = new Access(loop, metadata, node, tails);
+        this.access = new Access(loop, network, metadata, node, tails);
         this.indexers = new ReplicaSelector(access, network);
         this.scatter = new Scatter(access, network);
         this.searching = new Searching(access, scatter, memory);

@@ -1,5 +1,8 @@
 package dev.shardlog.writer;
 
+import dev.shardlog.protocol.EndingNames;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.cluster.Metadata;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -33,6 +36,7 @@ final class AliasFence {
     private final OwnedShards shards;
     private final AliasHistory history = new AliasHistory();
     private final DueDrops drops = new DueDrops();
+    private final UnheardDeletions unheard;
 
     /** While names are reserved: the position below which each log may hold writes to them. */
     private final Map<ShardLog, Long> reservedFrom = new HashMap<>();
@@ -41,12 +45,14 @@ final class AliasFence {
     private NavigableMap<String, Aliases.Alias> sorted = new TreeMap<>();
     private Set<String> reserved = Set.of();
 
-    AliasFence(OwnedShards shards) {
+    AliasFence(Loop loop, Metadata metadata, OwnedShards shards) {
+        this.unheard = new UnheardDeletions(loop, metadata);
         this.shards = shards;
     }
 
     void serve(Network network) {
         network.serve(Aliases.Lookup.class, lookup -> completedFuture(pageFrom(lookup.from())));
+        network.serve(EndingNames.class, ending -> completedFuture(unheard.hear(ending)));
         network.serve(LastEntries.class, asked -> completedFuture(find(asked)));
     }
 
@@ -57,6 +63,7 @@ final class AliasFence {
         Aliases latest = history.of(state);
         if (latest.version() != aliases.version()) {
             aliases = latest;
+            unheard.follow(latest.version());
             sorted = new TreeMap<>(latest.byName());
             for (OwnedShard shard : shards.all()) {
                 ShardLog log = shard.log();
@@ -81,6 +88,7 @@ final class AliasFence {
         }
         // A later version may have ended a name's generation, whose drop this writer does not know to be due.
         boolean waits = (basis.aliases() > aliases.version() && !basis.settled())
+                || unheard.mayOvertake(entry)
                 || ((!reserved.isEmpty() || !drops.isEmpty())
                         && entry.writesTo(name -> reserved.contains(name) || !drops.stage(name, log)));
         return waits ? Verdict.OUT_OF_ORDER : null;

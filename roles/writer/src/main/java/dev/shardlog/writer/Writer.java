@@ -51,7 +51,7 @@ public final class Writer {
     private final Presence presence;
     private final WriterTuning tuning;
     private final OwnedShards shards = new OwnedShards();
-    private final AliasFence aliases = new AliasFence(shards);
+    private final AliasFence aliases;
     private final Contacts contacts;
     private final TableBudget tables;
     private final Takeovers takeovers;
@@ -79,6 +79,7 @@ public final class Writer {
         this.metadata = metadata;
         this.presence = presence;
         this.tuning = tuning;
+        this.aliases = new AliasFence(loop, metadata, shards);
         this.contacts = new Contacts(loop, network, metadata);
         this.fallback = new Fallback(loop, metadata, backends, shards, contacts);
         this.meters = new Meters(loop, metadata, backend -> fallback.suspects().contains(backend));

@@ -1,5 +1,6 @@
 package dev.shardlog.documents.mapping;
 
+import dev.shardlog.protocol.EndingNames;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.shardlog.cluster.ClusterState;
@@ -58,6 +59,10 @@ public final class AliasHistory {
             known = new Aliases(byName.isEmpty() ? version : Math.max(version, UNVERSIONED), byName, ending(state));
         }
         return known;
+    }
+
+    public static EndingNames endingNames(ClusterState state) {
+        return new EndingNames(storedVersion(state), ending(state));
     }
 
     private static Set<String> ending(ClusterState state) {
