@@ -1,5 +1,7 @@
 package dev.shardlog.query;
 
+import dev.shardlog.documents.mapping.Mapping;
+import java.util.function.BiFunction;
 import dev.shardlog.runtime.Network;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -28,6 +30,7 @@ final class Access {
     final String node;
 
     final Mappings mappings = new Mappings();
+    final NameResolver names;
 
     final Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails;
 
@@ -38,6 +41,7 @@ final class Access {
             String node,
             Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
         this.loop = loop;
+        this.names = new NameResolver(loop, mappings);
         this.network = network;
         this.metadata = metadata;
         this.node = node;
@@ -67,6 +71,12 @@ final class Access {
     /** Answers from a confirmed state, and tries again while that fails transiently. */
     <T> CompletableFuture<T> read(Function<ClusterState, T> answer) {
         return begin().thenCompose(ready -> persist(() -> metadata.sync().thenApply(answer)));
+    }
+
+    /** The same, from the indexes of a list of names, aliases and patterns. */
+    <T> CompletableFuture<T> read(String expression, BiFunction<ClusterState, List<Mapping>, T> answer) {
+        return begin().thenCompose(ready -> persist(() -> metadata.sync().thenCompose(state ->
+                names.resolveAll(state, expression).thenApply(indexes -> answer.apply(state, indexes)))));
     }
 
     CompletableFuture<Map<Integer, Long>> tailsOf(List<Integer> shards) {

@@ -155,9 +155,9 @@ public final class IndexClient {
 
     /** {@code GET /INDEX}. */
     public CompletableFuture<JsonReply> describe(String expression) {
-        return access.read(state -> {
+        return access.read(expression, (state, indexes) -> {
             Map<String, ObjectNode> aliases = AliasJson.render(state, List.of("*"));
-            return byIndex(state, expression, (mapping, json) -> {
+            return byIndex(indexes, (mapping, json) -> {
                 json.set("aliases", aliases.getOrDefault(mapping.name(), Json.object()));
                 json.set("mappings", MappingJson.render(mapping));
                 json.putObject("settings")
@@ -173,8 +173,8 @@ public final class IndexClient {
 
     /** {@code GET /INDEX/_mapping}. */
     public CompletableFuture<JsonReply> mapping(String expression) {
-        return access.read(state ->
-                byIndex(state, expression, (mapping, json) -> json.set("mappings", MappingJson.render(mapping))));
+        return access.read(expression, (state, indexes) ->
+                byIndex(indexes, (mapping, json) -> json.set("mappings", MappingJson.render(mapping))));
     }
 
     /** {@code GET /_log/mappings/NAME}: that of the one index which takes the name's writes. */
@@ -190,11 +190,9 @@ public final class IndexClient {
                 .thenCompose(this::mapping);
     }
 
-    private JsonReply byIndex(ClusterState state, String expression, BiConsumer<Mapping, ObjectNode> render) {
+    private static JsonReply byIndex(List<Mapping> indexes, BiConsumer<Mapping, ObjectNode> render) {
         ObjectNode json = Json.object();
-        access.mappings
-                .resolveAll(state, expression)
-                .forEach(mapping -> render.accept(mapping, json.putObject(mapping.name())));
+        indexes.forEach(mapping -> render.accept(mapping, json.putObject(mapping.name())));
         return JsonReply.of(200, json);
     }
 
@@ -282,25 +280,28 @@ public final class IndexClient {
 
     /** {@code GET /INDEX/_alias/NAME}. Without names, indexes that have no alias are listed too. */
     public CompletableFuture<JsonReply> aliases(String expression, @Nullable String names) {
-        return access.read(state -> {
-            List<String> patterns = Names.parts(requireNonNullElse(names, "*"));
-            Map<String, ObjectNode> aliases = AliasJson.render(state, patterns);
-            Set<String> missing = new TreeSet<>(patterns);
-            missing.removeIf(pattern -> pattern.contains("*"));
-            ObjectNode json = Json.object();
-            for (Mapping mapping : access.mappings.resolveAll(state, expression)) {
-                ObjectNode found = aliases.getOrDefault(mapping.name(), Json.object());
-                if (names == null || !found.isEmpty()) {
-                    json.putObject(mapping.name()).set("aliases", found);
-                    missing.removeAll(found.propertyNames());
-                }
+        String list = requireNonNullElse(names, "*");
+        return access.read(expression, Map::entry).thenCompose(read -> access.names
+                .run(read.getKey(), list, () -> AliasJson.render(read.getKey(), Names.parts(list)))
+                .thenApply(aliases -> listAliases(read.getValue(), aliases, names)));
+    }
+
+    private static JsonReply listAliases(List<Mapping> indexes, Map<String, ObjectNode> aliases, @Nullable String names) {
+        Set<String> missing = new TreeSet<>(Names.parts(requireNonNullElse(names, "*")));
+        missing.removeIf(pattern -> pattern.contains("*"));
+        ObjectNode json = Json.object();
+        for (Mapping mapping : indexes) {
+            ObjectNode found = aliases.getOrDefault(mapping.name(), Json.object());
+            if (names == null || !found.isEmpty()) {
+                json.putObject(mapping.name()).set("aliases", found);
+                missing.removeAll(found.propertyNames());
             }
-            if (missing.isEmpty()) {
-                return JsonReply.of(200, json);
-            }
-            String error = (missing.size() == 1 ? "alias [" : "aliases [") + String.join(",", missing) + "] missing";
-            return JsonReply.of(404, json.put("error", error).put("status", 404));
-        });
+        }
+        if (missing.isEmpty()) {
+            return JsonReply.of(200, json);
+        }
+        String error = (missing.size() == 1 ? "alias [" : "aliases [") + String.join(",", missing) + "] missing";
+        return JsonReply.of(404, json.put("error", error).put("status", 404));
     }
 
     private CompletableFuture<JsonReply> acknowledged(Consumer<NameChange> plan) {

@@ -39,9 +39,19 @@ public final class RejectionFinder {
         return access.read(state -> state)
                 .thenCompose(state -> access.tailsOf(state.shardNumbers()))
                 .thenCompose(tails -> {
-                    Pass pass = new Pass(access.metadata.state(), expression, tails, from, limit);
-                    return pass.count().thenCompose(counted -> pass.list(from.shard()));
+                    ClusterState state = access.metadata.state();
+                    return access.names.run(state, expression, () -> namesOf(state, expression)).thenCompose(indexes -> {
+                        Pass pass = new Pass(state, indexes, tails, from, limit);
+                        return pass.count().thenCompose(counted -> pass.list(from.shard()));
+                    });
                 });
+    }
+
+    private static List<String> namesOf(ClusterState state, String expression) {
+        List<String> parts = Names.parts(expression);
+        return parts.contains("*")
+                ? List.of("*")
+                : Stream.concat(parts.stream(), Names.indexes(state, expression).stream()).distinct().toList();
     }
 
     private final class Pass {
@@ -54,14 +64,9 @@ public final class RejectionFinder {
         /** One more than the page, if there are, which is where the next starts. */
         private final List<Rejection> found = new ArrayList<>();
 
-        Pass(ClusterState state, String expression, Map<Integer, Long> tails, Cursor from, int limit) {
-            List<String> parts = Names.parts(expression);
+        Pass(ClusterState state, List<String> indexes, Map<Integer, Long> tails, Cursor from, int limit) {
             this.state = state;
-            this.indexes = parts.contains("*")
-                    ? List.of("*")
-                    : Stream.concat(parts.stream(), Names.indexes(state, expression).stream())
-                            .distinct()
-                            .toList();
+            this.indexes = indexes;
             this.tails = tails;
             this.from = from;
             this.limit = limit;

@@ -64,8 +64,7 @@ public final class SearchClient {
                 .thenCompose(found -> access.persist(() -> Refreshes.raise(access.metadata, found)))
                 .thenCompose(raised -> access.persist(() -> scatter.touch(access.metadata.state())))
                 // Only now is an index that those writes created sure to be in the metadata.
-                .thenCompose(searchable -> access.read(state -> {
-                    var _ = access.mappings.resolveAll(state, expression);
+                .thenCompose(searchable -> access.read(expression, (state, indexes) -> {
                     ObjectNode json = Json.object();
                     putShards(json, state);
                     return JsonReply.of(200, json);

@@ -201,14 +201,14 @@ public final class Searching {
             return access.begin().thenCompose(known -> {
                 scatter.admit(known, parameters.token());
                 CompletableFuture<ClusterState> confirmed = access.confirmed();
-                Guess<T> guess = guessesHold ? guess(known) : null;
+                Guess<T> guess = guessesHold && NameResolver.isQuick(known, names) ? guess(known) : null;
                 return confirmed.thenCompose(state -> {
                     guessesHold = Scatter.isAlike(known, state);
-                    List<Mapping> indexes = access.mappings.resolveAll(state, names);
-                    CompletableFuture<Found<T>> answer =
-                            guessesHold && guess != null && guess.indexes().equals(indexes)
+                    boolean alike = guessesHold;
+                    CompletableFuture<Found<T>> answer = access.names.resolveAll(state, names).thenCompose(indexes ->
+                            alike && guess != null && guess.indexes().equals(indexes)
                                     ? guess.found()
-                                    : find(state, indexes);
+                                    : find(state, indexes));
                     return answer.thenApply(
                             found -> new Result<>(state, found.request(), found.caller(), found.parts()));
                 });
@@ -217,7 +217,7 @@ public final class Searching {
 
         private @Nullable Guess<T> guess(ClusterState known) {
             try {
-                List<Mapping> indexes = access.mappings.resolveAll(known, names);
+                List<Mapping> indexes = access.mappings.requireAll(known, Names.indexes(known, names));
                 return new Guess<>(indexes, find(known, indexes));
             } catch (Failure perhapsOutdated) {
                 return null;

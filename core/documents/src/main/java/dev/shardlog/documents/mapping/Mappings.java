@@ -1,5 +1,6 @@
 package dev.shardlog.documents.mapping;
 
+import java.util.Collection;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
@@ -104,11 +105,9 @@ public final class Mappings {
         return require(state, Names.onlyIndex(state, name));
     }
 
-    /** The indexes of a list of names, aliases and patterns, such as {@code a,b*}, in name order and each once. */
-    public List<Mapping> resolveAll(ClusterState state, String expression) {
-        return Names.indexes(state, expression).stream()
-                .map(index -> require(state, index))
-                .toList();
+    /** The mappings of these indexes. It fails if one is missing. */
+    public List<Mapping> requireAll(ClusterState state, Collection<String> indexes) {
+        return indexes.stream().map(index -> require(state, index)).toList();
     }
 
     private Mapping require(ClusterState state, String index) {

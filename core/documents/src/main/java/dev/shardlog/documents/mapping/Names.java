@@ -53,7 +53,7 @@ public final class Names {
 
     private static final int MOST_IN_LIST = 4096;
 
-    /** Each is tried on every name, on the loop. */
+    /** Each is tried on every name. */
     private static final int MOST_PATTERNS = 128;
 
     private Names() {}
@@ -207,18 +207,23 @@ public final class Names {
 
     /** Refuses the lists of one request if together they would take long. Each may try one pattern, as a search of all indexes does. */
     public static void checkTogether(ClusterState state, List<String> expressions) {
-        long patterns = expressions.stream()
-                .mapToLong(expression -> Math.clamp(
-                        Arrays.stream(expression.split(",", MOST_IN_LIST + 1))
-                                        .filter(part -> part.contains("*"))
-                                        .count()
-                                - 1,
-                        0,
-                        MOST_PATTERNS))
-                .sum();
+        long patterns = expressions.stream().mapToLong(expression -> Math.clamp(patternsIn(expression) - 1, 0, MOST_PATTERNS)).sum();
         if (patterns > 0) {
             new PatternBudget().spend(patterns, state.values(NAMES).size());
         }
+    }
+
+    /** How often a list's patterns have to be tried on a name. */
+    public static long tries(ClusterState state, String expression) {
+        long patterns = patternsIn(expression);
+        return patterns == 0 ? 0 : patterns * state.values(NAMES).size();
+    }
+
+    private static long patternsIn(String expression) {
+        if (expression.indexOf('*') < 0) {
+            return expression.equals("_all") ? 1 : 0;
+        }
+        return Arrays.stream(expression.split(",", MOST_IN_LIST + 1)).filter(part -> part.contains("*")).count();
     }
 
     /** Every name that has ever been used. */

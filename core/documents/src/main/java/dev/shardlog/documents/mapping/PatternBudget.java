@@ -2,7 +2,7 @@ package dev.shardlog.documents.mapping;
 
 import dev.shardlog.runtime.Failure;
 
-/** Bounds what the patterns of one request cost, in however many lists they come. They are tried on names, on the loop. */
+/** Bounds what the patterns of one request cost, in however many lists they come. */
 public final class PatternBudget {
     private static final int MOST_PATTERNS = 4096;
     private static final int MOST_TRIES = 2_000_000;
