@@ -1,7 +1,5 @@
 # crash-1: updates that asked for `_source` stopped every replica
 
-**Open in part;** the end says which.
-
 **Found by** the tester of stress, a model: 5,000 updates of one document of 900 KB, in a bulk of 370 KB, and again at each restart.
 
 **Cause.** A round of applying ended only when the store was full, and kept a whole source for each outcome. An answer joined any number of them.
@@ -18,8 +16,12 @@ What is logged means what it did, so a cluster that such a record has stopped re
 **A tester's find against the fix.** The limit was for each request, so bulks that waited for a refresh filled the gateway, and concurrent ones pushed out each other's sources. Requests now take turns (`WriteMemory`), and
 an indexer's partitions share one budget.
 
+**Filters.** At first documents counted whole, since only the gateway had the filter, so 80 updates that each asked for one number of a large document got 500. The indexer now filters, on its apply lane.
+That was not enough, since the whole sources had been forgotten by the time the last was applied. So a question with filters takes them round by round, while its answer is under 2 MiB (`WantedOutcomes`).
+
 **Tests.** `ActionsTest.soDoUpdatesThatReturnTheirSource`, `RoundsTest`, three in `OutcomesTest`, and `ReturnedSourcesTest`.
 
 **Cost.** An update past the limit is applied, but gets a 500 that says so: the gateway cannot know a document's size before it logs the write. Sources may take a twelfth of an indexer's heap. Speed was not measured.
 
-**Left.** Several gateways together can still outrun an indexer's budget, which gives such 500s. Documents count whole, since only the gateway has the filter: `ReturnedSourcesTest.onlyWhatIsReturnedCountsTowardTheLimit` is expected to fail. A keyed update keeps its whole source on disk for ten minutes. Other indexes in the same shard wait for the costly writes before theirs.
+**Left.** An answer with over 32 MiB of sources still gets those 500s, which is a stated limit. So may a smaller one whose whole documents pass an indexer's budget before they are asked for, as when several gateways
+ask for much at once. A keyed update keeps its whole source on disk for ten minutes. Other indexes in the same shard wait for the costly writes before theirs.

@@ -23,6 +23,8 @@
 
 **Tests.** `MisreadingTest`, `LoaderTest.alsoFarApart`, `FieldTypesTest.aDryRunRejectsWhatAnIndexerWould`.
 
+A script that saves samples again as people and spreadsheets do gave 169 variants of three files. None crashed or was misread in silence, but for dates saved as serial numbers, which load as the numbers that they are.
+
 **Cost.** More notes. Rows with ragged empty cells at the end, and a row with no id that has only a `total` and a list, are now rejected. A file with tabs is read once more, and ids take 21 to 43 bytes each; speed was not measured.
 
 **Left.** Pages and totals are told by lists of words, so other words pass. With commas, a cell that starts with a quoted word is still refused by name, since that format forbids it.

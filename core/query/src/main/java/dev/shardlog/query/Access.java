@@ -1,20 +1,20 @@
 package dev.shardlog.query;
 
-import dev.shardlog.documents.mapping.Mapping;
-import java.util.function.BiFunction;
-import dev.shardlog.runtime.Network;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -75,8 +75,9 @@ final class Access {
 
     /** The same, from the indexes of a list of names, aliases and patterns. */
     <T> CompletableFuture<T> read(String expression, BiFunction<ClusterState, List<Mapping>, T> answer) {
-        return begin().thenCompose(ready -> persist(() -> metadata.sync().thenCompose(state ->
-                names.resolveAll(state, expression).thenApply(indexes -> answer.apply(state, indexes)))));
+        return begin().thenCompose(ready -> persist(() -> metadata.sync()
+                .thenCompose(state ->
+                        names.resolveAll(state, expression).thenApply(indexes -> answer.apply(state, indexes)))));
     }
 
     CompletableFuture<Map<Integer, Long>> tailsOf(List<Integer> shards) {

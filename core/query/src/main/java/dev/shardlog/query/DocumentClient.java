@@ -10,6 +10,7 @@ import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
@@ -115,7 +116,7 @@ public final class DocumentClient {
 
     /** What these acknowledged writes did, in order. Those that no replica tells of in time are {@link Outcome#FORGOTTEN}. */
     public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks) {
-        return outcomes(acks, OutcomeFinder.PATIENCE, false);
+        return outcomes(acks, OutcomeFinder.PATIENCE, List.of());
     }
 
     /** About the most that {@link #outcomes} brings of sources and reasons. */
@@ -123,9 +124,9 @@ public final class DocumentClient {
         return outcomes.detailBytes;
     }
 
-    /** @param withSources whether to bring those that the writes asked for. Past a limit, sources and reasons are left out */
-    public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks, Duration patience, boolean withSources) {
-        return access.begin().thenCompose(ready -> outcomes.find(acks, patience, withSources));
+    /** @param sources for each ack, what to bring of the source if its write asked for that; empty to bring none. Past a limit, sources and reasons are left out */
+    public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks, Duration patience, List<SourceFilter> sources) {
+        return access.begin().thenCompose(ready -> outcomes.find(acks, patience, sources));
     }
 
     /** A state that also has every index that an acknowledged write creates. */

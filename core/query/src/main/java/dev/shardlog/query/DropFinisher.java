@@ -1,17 +1,17 @@
 package dev.shardlog.query;
 
-import dev.shardlog.protocol.EndingNames;
-import dev.shardlog.cluster.Role;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
@@ -112,10 +112,13 @@ final class DropFinisher {
     private void warnWriters() {
         ClusterState state = access.metadata.state();
         EndingNames ending = AliasHistory.endingNames(state);
-        if (!ending.names().isEmpty() && (ending.aliases() > warnedVersion || access.loop.hasElapsed(warnedNs, WARNING_GAP))) {
+        if (!ending.names().isEmpty()
+                && (ending.aliases() > warnedVersion || access.loop.hasElapsed(warnedNs, WARNING_GAP))) {
             warnedNs = access.loop.nowNs();
             warnedVersion = ending.aliases();
-            state.members(Role.WRITER).forEach(writer -> access.loop.detach(access.network.call(writer.address(), ending, ReplicaSelector.PATIENCE)));
+            state.members(Role.WRITER)
+                    .forEach(writer -> access.loop.detach(
+                            access.network.call(writer.address(), ending, ReplicaSelector.PATIENCE)));
         }
     }
 

@@ -173,8 +173,10 @@ public final class IndexClient {
 
     /** {@code GET /INDEX/_mapping}. */
     public CompletableFuture<JsonReply> mapping(String expression) {
-        return access.read(expression, (state, indexes) ->
-                byIndex(indexes, (mapping, json) -> json.set("mappings", MappingJson.render(mapping))));
+        return access.read(
+                expression,
+                (state, indexes) ->
+                        byIndex(indexes, (mapping, json) -> json.set("mappings", MappingJson.render(mapping))));
     }
 
     /** {@code GET /_log/mappings/NAME}: that of the one index which takes the name's writes. */
@@ -281,12 +283,14 @@ public final class IndexClient {
     /** {@code GET /INDEX/_alias/NAME}. Without names, indexes that have no alias are listed too. */
     public CompletableFuture<JsonReply> aliases(String expression, @Nullable String names) {
         String list = requireNonNullElse(names, "*");
-        return access.read(expression, Map::entry).thenCompose(read -> access.names
-                .run(read.getKey(), list, () -> AliasJson.render(read.getKey(), Names.parts(list)))
-                .thenApply(aliases -> listAliases(read.getValue(), aliases, names)));
+        return access.read(expression, Map::entry)
+                .thenCompose(read -> access.names
+                        .run(read.getKey(), list, () -> AliasJson.render(read.getKey(), Names.parts(list)))
+                        .thenApply(aliases -> listAliases(read.getValue(), aliases, names)));
     }
 
-    private static JsonReply listAliases(List<Mapping> indexes, Map<String, ObjectNode> aliases, @Nullable String names) {
+    private static JsonReply listAliases(
+            List<Mapping> indexes, Map<String, ObjectNode> aliases, @Nullable String names) {
         Set<String> missing = new TreeSet<>(Names.parts(requireNonNullElse(names, "*")));
         missing.removeIf(pattern -> pattern.contains("*"));
         ObjectNode json = Json.object();

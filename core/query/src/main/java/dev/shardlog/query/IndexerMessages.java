@@ -4,6 +4,7 @@ import dev.shardlog.documents.writes.Document;
 import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
@@ -32,14 +33,19 @@ public final class IndexerMessages {
     /**
      * Asks what some writes did, once they have been applied.
      *
+     * @param filters those that the places refer to; none if no source is wanted
      * @param detailBytes room for their reasons and sources. Those past it are left out
      */
     @WireName("indexer.get-outcomes")
-    public record GetOutcomes(List<Places> partitions, boolean withSources, long detailBytes)
+    public record GetOutcomes(List<Places> partitions, List<SourceFilter> filters, long detailBytes)
             implements Request<Outcomes> {}
 
-    /** Where some writes of one partition lie, pair by pair. */
-    public record Places(int[] shards, long[] positions) {}
+    /**
+     * Where some writes of one partition lie, pair by pair.
+     *
+     * @param filters for each write, the number of the filter for its source, if there are any
+     */
+    public record Places(int[] shards, long[] positions, int[] filters) {}
 
     /** @param encoded an {@link Outcome} for each place, in the order asked */
     public record Outcomes(byte[] encoded) {}

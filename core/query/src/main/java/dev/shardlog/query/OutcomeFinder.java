@@ -4,6 +4,7 @@ import dev.shardlog.cluster.Layout;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Limits;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -40,13 +41,13 @@ final class OutcomeFinder {
     }
 
     /** One outcome for each ack. It never fails: what no replica has told in time is {@link Outcome#FORGOTTEN}. */
-    CompletableFuture<List<Outcome>> find(List<Ack> acks, Duration patience, boolean withSources) {
+    CompletableFuture<List<Outcome>> find(List<Ack> acks, Duration patience, List<SourceFilter> sources) {
         Outcome[] outcomes = new Outcome[acks.size()];
         Arrays.fill(outcomes, Outcome.FORGOTTEN);
         CompletableFuture<Done> asked = following(
                 acks,
                 IntStream.range(0, acks.size()).boxed().toList(),
-                withSources,
+                sources,
                 access.loop.nowNs() + patience.toNanos(),
                 question -> replicas.any(question.replicas, again -> question.request)
                         .thenCompose(answer ->
@@ -62,7 +63,7 @@ final class OutcomeFinder {
         return following(
                 acks,
                 IntStream.range(0, acks.size()).boxed().toList(),
-                false,
+                List.of(),
                 access.loop.nowNs() + ReplicaSelector.PATIENCE.toNanos(),
                 question -> replicas.any(question.replicas, again -> question.request)
                         .thenApply(answer -> Done.DONE));
@@ -72,16 +73,16 @@ final class OutcomeFinder {
     private CompletableFuture<Done> following(
             List<Ack> acks,
             List<Integer> places,
-            boolean withSources,
+            List<SourceFilter> sources,
             long deadlineNs,
             Function<Question, CompletableFuture<Done>> ask) {
         Layout planned = access.metadata.state().layout();
-        return Futures.all(questions(planned, acks, places, withSources).stream()
+        return Futures.all(questions(planned, acks, places, sources).stream()
                         .map(question -> access.persist(
                                 Duration.ofNanos(deadlineNs - access.loop.nowNs()),
                                 () -> access.metadata.state().layout().equals(planned)
                                         ? ask.apply(question)
-                                        : following(acks, question.places, withSources, deadlineNs, ask)))
+                                        : following(acks, question.places, sources, deadlineNs, ask)))
                         .toList())
                 .thenApply(all -> Done.DONE);
     }
@@ -118,38 +119,44 @@ final class OutcomeFinder {
         }
     }
 
-    private List<Question> questions(Layout layout, List<Ack> acks, List<Integer> open, boolean withSources) {
+    private List<Question> questions(Layout layout, List<Ack> acks, List<Integer> open, List<SourceFilter> sources) {
         Map<Integer, List<Integer>> byPartition = new TreeMap<>();
         for (int place : open) {
             byPartition
                     .computeIfAbsent(layout.partitionOf(acks.get(place).shard()).id(), id -> new ArrayList<>())
                     .add(place);
         }
-        Map<List<String>, Question> questions = new LinkedHashMap<>();
-        byPartition.forEach((id, places) -> {
-            Question question = questions.computeIfAbsent(
-                    layout.replicasOf(acks.get(places.getFirst()).shard()),
-                    names -> new Question(
-                            names, new IndexerMessages.GetOutcomes(new ArrayList<>(), false, 0), new ArrayList<>()));
-            question.places.addAll(places);
-            question.request
-                    .partitions()
-                    .add(new IndexerMessages.Places(
-                            places.stream()
-                                    .mapToInt(place -> acks.get(place).shard())
-                                    .toArray(),
-                            places.stream()
-                                    .mapToLong(place -> acks.get(place).position())
-                                    .toArray()));
-        });
-        return questions.values().stream()
-                .map(question -> new Question(
-                        question.replicas,
-                        new IndexerMessages.GetOutcomes(
-                                question.request.partitions(),
-                                withSources,
-                                Limits.DOCUMENT_BYTES + detailBytes * question.places.size() / acks.size()),
-                        question.places))
+        Map<List<String>, List<List<Integer>>> byReplicas = new LinkedHashMap<>();
+        byPartition
+                .values()
+                .forEach(places -> byReplicas
+                        .computeIfAbsent(
+                                layout.replicasOf(acks.get(places.getFirst()).shard()), names -> new ArrayList<>())
+                        .add(places));
+        return byReplicas.entrySet().stream()
+                .map(group -> question(group.getKey(), group.getValue(), acks, sources))
                 .toList();
+    }
+
+    private Question question(
+            List<String> names, List<List<Integer>> partitions, List<Ack> acks, List<SourceFilter> sources) {
+        Map<SourceFilter, Integer> filters = new LinkedHashMap<>();
+        List<IndexerMessages.Places> asked = new ArrayList<>();
+        for (List<Integer> places : partitions) {
+            asked.add(new IndexerMessages.Places(
+                    places.stream().mapToInt(place -> acks.get(place).shard()).toArray(),
+                    places.stream()
+                            .mapToLong(place -> acks.get(place).position())
+                            .toArray(),
+                    sources.isEmpty()
+                            ? new int[0]
+                            : places.stream()
+                                    .mapToInt(place ->
+                                            filters.computeIfAbsent(sources.get(place), first -> filters.size()))
+                                    .toArray()));
+        }
+        List<Integer> all = partitions.stream().flatMap(List::stream).toList();
+        long room = Limits.DOCUMENT_BYTES + detailBytes * all.size() / acks.size();
+        return new Question(names, new IndexerMessages.GetOutcomes(asked, List.copyOf(filters.keySet()), room), all);
     }
 }

@@ -40,10 +40,12 @@ public final class RejectionFinder {
                 .thenCompose(state -> access.tailsOf(state.shardNumbers()))
                 .thenCompose(tails -> {
                     ClusterState state = access.metadata.state();
-                    return access.names.run(state, expression, () -> namesOf(state, expression)).thenCompose(indexes -> {
-                        Pass pass = new Pass(state, indexes, tails, from, limit);
-                        return pass.count().thenCompose(counted -> pass.list(from.shard()));
-                    });
+                    return access.names
+                            .run(state, expression, () -> namesOf(state, expression))
+                            .thenCompose(indexes -> {
+                                Pass pass = new Pass(state, indexes, tails, from, limit);
+                                return pass.count().thenCompose(counted -> pass.list(from.shard()));
+                            });
                 });
     }
 
@@ -51,7 +53,9 @@ public final class RejectionFinder {
         List<String> parts = Names.parts(expression);
         return parts.contains("*")
                 ? List.of("*")
-                : Stream.concat(parts.stream(), Names.indexes(state, expression).stream()).distinct().toList();
+                : Stream.concat(parts.stream(), Names.indexes(state, expression).stream())
+                        .distinct()
+                        .toList();
     }
 
     private final class Pass {

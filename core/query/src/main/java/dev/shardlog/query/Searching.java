@@ -205,10 +205,12 @@ public final class Searching {
                 return confirmed.thenCompose(state -> {
                     guessesHold = Scatter.isAlike(known, state);
                     boolean alike = guessesHold;
-                    CompletableFuture<Found<T>> answer = access.names.resolveAll(state, names).thenCompose(indexes ->
-                            alike && guess != null && guess.indexes().equals(indexes)
-                                    ? guess.found()
-                                    : find(state, indexes));
+                    CompletableFuture<Found<T>> answer = access.names
+                            .resolveAll(state, names)
+                            .thenCompose(indexes ->
+                                    alike && guess != null && guess.indexes().equals(indexes)
+                                            ? guess.found()
+                                            : find(state, indexes));
                     return answer.thenApply(
                             found -> new Result<>(state, found.request(), found.caller(), found.parts()));
                 });

@@ -42,7 +42,7 @@ final class Applier {
      * A round ends once the documents that it has read and the outcomes that it holds are this large. Its own records are no
      * measure of either, and gets wait for its end.
      */
-    private static final long ROUND_BYTES = 4 << 20;
+    static final long ROUND_BYTES = 4 << 20;
 
     /** Records for the shard at {@code slot} of the partition, to apply below {@code stopAt}. */
     record Work(int slot, LogSource.Slice slice, long stopAt) {}
@@ -260,21 +260,9 @@ final class Applier {
                         mappings.find(state, scope) != null, store.documents().find(scope, id), positions[slot]);
     }
 
-    /**
-     * Fills in the outcomes that are null, from a place on and for as long as a round may take. Returns where to go on. Only the
-     * writes of requests that have an idempotency key are known.
-     */
-    int readNotedOutcomes(int from, @Nullable Outcome[] into, int[] slots, long[] places, DetailRoom room)
-            throws IOException {
+    Outcome notedOutcome(int slot, long position) throws IOException {
         requireWhole();
-        long before = store.readBytes();
-        int place = from;
-        for (; place < into.length && store.readBytes() - before < ROUND_BYTES; place++) {
-            if (into[place] == null) {
-                into[place] = room.fit(notes.get(slots[place]).outcomeAt(places[place]));
-            }
-        }
-        return place;
+        return notes.get(slot).outcomeAt(position);
     }
 
     /** A shard's rejections, without those that the log has left behind. */

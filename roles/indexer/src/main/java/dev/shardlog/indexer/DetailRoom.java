@@ -1,16 +1,25 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.query.Bugs;
 import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.model.SourceFilter;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What one answer may still hold of its outcomes' sources and reasons. Any thread may call. */
 final class DetailRoom {
+    /** What an answer holds while it waits is in no budget. */
+    private static final long MOST_EARLY_BYTES = 2 << 20;
+
     private final boolean withSources;
+    private final boolean filtered;
+    private final long roomBytes;
     private final AtomicLong left;
 
     DetailRoom(IndexerMessages.GetOutcomes asked) {
-        this.withSources = asked.withSources();
+        this.withSources = !asked.filters().isEmpty();
+        this.filtered = asked.filters().stream().anyMatch(filter -> !filter.equals(SourceFilter.ALL));
+        this.roomBytes = asked.detailBytes();
         this.left = new AtomicLong(asked.detailBytes());
     }
 
@@ -18,10 +27,35 @@ final class DetailRoom {
         return withSources && left.get() > 0;
     }
 
-    /** The outcome, without its detail unless that is wanted and fits. */
-    Outcome fit(Outcome outcome) {
-        boolean kept = outcome.detail().length == 0
-                || ((withSources || outcome.isRefusal()) && left.addAndGet(-outcome.detail().length) >= 0);
-        return kept ? outcome : new Outcome(outcome.kind(), outcome.version(), outcome.seqNo(), Outcome.NO_DETAIL);
+    /** Whether it is worth taking sources before the last is there: filters have kept the answer small so far. */
+    boolean takesEarly() {
+        return filtered && takesSources() && roomBytes - left.get() < MOST_EARLY_BYTES;
+    }
+
+    /** Whether {@link #fit} has to parse its source, which is no work for a loop. */
+    boolean narrows(Outcome outcome, SourceFilter filter) {
+        return outcome.detail().length > 0
+                && !outcome.isRefusal()
+                && takesSources()
+                && !filter.equals(SourceFilter.ALL);
+    }
+
+    /** The outcome, with only as much of its detail as is wanted, and without it unless that fits. */
+    Outcome fit(Outcome outcome, SourceFilter filter) {
+        if (outcome.detail().length == 0) {
+            return outcome;
+        }
+        byte[] detail = narrows(outcome, filter) ? narrow(outcome.detail(), filter) : outcome.detail();
+        boolean kept = (withSources || outcome.isRefusal()) && left.addAndGet(-detail.length) >= 0;
+        return new Outcome(outcome.kind(), outcome.version(), outcome.seqNo(), kept ? detail : Outcome.NO_DETAIL);
+    }
+
+    private static byte[] narrow(byte[] source, SourceFilter filter) {
+        try {
+            return filter.apply(source);
+        } catch (RuntimeException unreadable) {
+            var _ = Bugs.contain("filtering a source", unreadable);
+            return Outcome.NO_DETAIL;
+        }
     }
 }

@@ -11,6 +11,7 @@ import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.RejectionMessages;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.reader.AskApplied;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
@@ -23,6 +24,7 @@ import dev.shardlog.runtime.Presence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -210,7 +212,11 @@ public final class Indexer {
     }
 
     /** The caller's partition may be several here, if one of the two nodes has not heard of a split or a join. */
-    private List<CompletableFuture<List<Outcome>>> outcomes(IndexerMessages.Places places, DetailRoom room) {
+    private List<CompletableFuture<List<Outcome>>> outcomes(
+            IndexerMessages.Places places, List<SourceFilter> known, DetailRoom room) {
+        List<SourceFilter> filters = known.isEmpty()
+                ? Collections.nCopies(places.shards().length, SourceFilter.ALL)
+                : Arrays.stream(places.filters()).mapToObj(known::get).toList();
         List<CompletableFuture<List<Outcome>>> runs = new ArrayList<>();
         int[] shards = places.shards();
         for (int from = 0, to = 0; from < shards.length; from = to) {
@@ -222,6 +228,7 @@ public final class Indexer {
                     .outcomes(
                             Arrays.copyOfRange(shards, from, to),
                             Arrays.copyOfRange(places.positions(), from, to),
+                            filters.subList(from, to),
                             room));
         }
         return runs;
@@ -230,7 +237,7 @@ public final class Indexer {
     private CompletableFuture<IndexerMessages.Outcomes> outcomes(IndexerMessages.GetOutcomes request) {
         DetailRoom room = new DetailRoom(request);
         return Futures.all(request.partitions().stream()
-                        .flatMap(places -> outcomes(places, room).stream())
+                        .flatMap(places -> outcomes(places, request.filters(), room).stream())
                         .toList())
                 .thenApply(parts -> new IndexerMessages.Outcomes(
                         Outcome.encode(parts.stream().flatMap(List::stream).toList())));

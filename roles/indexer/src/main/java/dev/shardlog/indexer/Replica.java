@@ -12,6 +12,7 @@ import dev.shardlog.indexer.segments.Indexing;
 import dev.shardlog.indexer.segments.LocalCopy;
 import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -27,10 +28,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.util.IOFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An open copy of one partition. Applying has a lane of its own, so a get never waits for a segment. For each shard, neither
@@ -295,50 +293,26 @@ final class Replica implements LocalCopy {
     }
 
     /** The outcomes at these positions of this partition's shards, once they have been applied. */
-    CompletableFuture<List<Outcome>> outcomes(int[] shards, long[] positions, DetailRoom room) {
+    CompletableFuture<List<Outcome>> outcomes(
+            int[] shards, long[] positions, List<SourceFilter> filters, DetailRoom room) {
         int[] slots = Arrays.stream(shards).map(this::slotOf).toArray();
-        long[] floors = new long[applied.length];
-        for (int i = 0; i < slots.length; i++) {
-            floors[slots[i]] = Math.max(floors[slots[i]], positions[i] + 1);
-        }
-        feeds.hurry(applied, floors);
-        return waiters.until(() -> Positions.reach(applied, floors)).thenCompose(reached -> {
-            Outcome[] recent = new Outcome[slots.length];
-            @Nullable Outcome[] found = new Outcome[slots.length];
-            int firstMissing = found.length;
-            for (int i = 0; i < found.length; i++) {
-                recent[i] = outcomes.at(slots[i], positions[i]);
-                if (recent[i].isKnown() && !(room.takesSources() && outcomes.mayLackSource(slots[i], positions[i]))) {
-                    found[i] = room.fit(recent[i]);
-                } else {
-                    firstMissing = Math.min(firstMissing, i);
-                }
-            }
-            CompletableFuture<Done> noted = new CompletableFuture<>();
-            readNoted(
-                    firstMissing,
-                    found.length,
-                    from -> applier.readNotedOutcomes(from, found, slots, positions, room),
-                    noted);
-            return noted.thenApply(done -> IntStream.range(0, found.length)
-                    .mapToObj(i -> Stream.ofNullable(found[i])
-                            .filter(Outcome::isKnown)
-                            .findAny()
-                            .orElseGet(() -> room.fit(recent[i])))
-                    .toList());
-        });
+        WantedOutcomes wanted = new WantedOutcomes(slots, positions, filters, room, applied.length);
+        feeds.hurry(applied, wanted.floors);
+        CompletableFuture<List<Outcome>> result = new CompletableFuture<>();
+        collect(wanted, result);
+        return result;
     }
 
     /** In steps, so that writes and gets go on meanwhile. */
-    private void readNoted(int from, int end, IOFunction<Integer, Integer> step, CompletableFuture<Done> result) {
-        if (from == end) {
-            result.complete(Done.DONE);
-        } else {
-            loop.when(
-                    run(lanes.apply(), () -> step.apply(from)),
-                    next -> readNoted(next, end, step, result),
-                    result::completeExceptionally);
+    private void collect(WantedOutcomes wanted, CompletableFuture<List<Outcome>> result) {
+        if (wanted.isWhole()) {
+            result.complete(wanted.all());
+            return;
         }
+        CompletableFuture<?> step = wanted.hasUnfinished()
+                ? run(lanes.apply(), () -> wanted.finishSome(applier))
+                : waiters.until(() -> wanted.isDue(applied)).thenRun(() -> wanted.take(applied, outcomes));
+        loop.when(step, done -> collect(wanted, result), result::completeExceptionally);
     }
 
     /** Runs a task on the apply lane, once every write below these positions has been applied. */

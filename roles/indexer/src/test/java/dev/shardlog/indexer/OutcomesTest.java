@@ -9,6 +9,7 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.Collections;
@@ -153,7 +154,9 @@ class OutcomesTest {
     }
 
     private List<Outcome> withSources(List<Ack> acks) {
-        return rig.world.await(rig.client.documents().outcomes(acks, Duration.ofMinutes(1), true));
+        return rig.world.await(rig.client
+                .documents()
+                .outcomes(acks, Duration.ofMinutes(1), Collections.nCopies(acks.size(), SourceFilter.ALL)));
     }
 
     private static long detailBytes(List<Outcome> outcomes) {

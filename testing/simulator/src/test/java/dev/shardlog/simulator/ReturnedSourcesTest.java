@@ -2,7 +2,6 @@ package dev.shardlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -12,8 +11,8 @@ import tools.jackson.databind.JsonNode;
 class ReturnedSourcesTest {
     private static final int UPDATES = 80;
 
-    /** The items of a bulk whose updates each ask for one number of a large document. */
-    private static JsonNode updates() {
+    /** The items of a bulk whose updates each ask for this of a large document. */
+    private static JsonNode updates(String source) {
         Scene scene = new Scene(1, new SimCluster.Shape(2, 3, 1, 2, 3, 2, 2, Duration.ofDays(1)), "brokers");
         Http http = new Http(scene.cluster, "shop");
         http.await("PUT /shop", "{\"mappings\":{\"properties\":{\"manual\":{\"type\":\"text\",\"index\":false}}}}");
@@ -23,7 +22,7 @@ class ReturnedSourcesTest {
                         "POST /shop/_bulk",
                         IntStream.rangeClosed(1, UPDATES)
                                 .mapToObj(n ->
-                                        "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{\"n\":" + n + "},\"_source\":\"n\"}\n")
+                                        "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{\"n\":" + n + "},\"_source\":" + source + "}\n")
                                 .collect(Collectors.joining()))
                 .get("items");
 
@@ -33,14 +32,16 @@ class ReturnedSourcesTest {
     }
 
     @Test
-    @KnownBug(id = "crash-1", failsWith = "a small answer")
     void onlyWhatIsReturnedCountsTowardTheLimit() {
-        assertThat(updates().findValuesAsString("status")).as("a small answer").containsOnly("200");
+        JsonNode items = updates("\"n\"");
+        assertThat(items.findValuesAsString("status")).as("a small answer").containsOnly("200");
+        assertThat(items.findValues("_source")).map(JsonNode::toString)
+                .isEqualTo(IntStream.rangeClosed(1, UPDATES).mapToObj(n -> "{\"n\":" + n + "}").toList());
     }
 
     @Test
     void updatesPastTheLimitOnSourcesAreAppliedAndSaySo() {
-        JsonNode items = updates();
+        JsonNode items = updates("true");
         for (int n = 1; n <= UPDATES; n++) {
             JsonNode item = items.get(n - 1).get("update");
             if (item.get("status").intValue() == 200) {

@@ -1,12 +1,12 @@
 package dev.shardlog.documents.mapping;
 
-import dev.shardlog.protocol.EndingNames;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;

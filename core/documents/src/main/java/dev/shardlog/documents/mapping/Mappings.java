@@ -1,10 +1,10 @@
 package dev.shardlog.documents.mapping;
 
-import java.util.Collection;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.runtime.Failure;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

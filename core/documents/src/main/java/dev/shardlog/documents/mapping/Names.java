@@ -207,7 +207,9 @@ public final class Names {
 
     /** Refuses the lists of one request if together they would take long. Each may try one pattern, as a search of all indexes does. */
     public static void checkTogether(ClusterState state, List<String> expressions) {
-        long patterns = expressions.stream().mapToLong(expression -> Math.clamp(patternsIn(expression) - 1, 0, MOST_PATTERNS)).sum();
+        long patterns = expressions.stream()
+                .mapToLong(expression -> Math.clamp(patternsIn(expression) - 1, 0, MOST_PATTERNS))
+                .sum();
         if (patterns > 0) {
             new PatternBudget().spend(patterns, state.values(NAMES).size());
         }
@@ -223,7 +225,9 @@ public final class Names {
         if (expression.indexOf('*') < 0) {
             return expression.equals("_all") ? 1 : 0;
         }
-        return Arrays.stream(expression.split(",", MOST_IN_LIST + 1)).filter(part -> part.contains("*")).count();
+        return Arrays.stream(expression.split(",", MOST_IN_LIST + 1))
+                .filter(part -> part.contains("*"))
+                .count();
     }
 
     /** Every name that has ever been used. */

@@ -18,6 +18,7 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.query.DocumentClient;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -123,8 +124,12 @@ final class ActionWriter {
         List<Item> items =
                 request.items().stream().filter(item -> item.ack != null).toList();
         List<Ack> acks = items.stream().map(item -> requireNonNull(item.ack)).toList();
-        boolean withSources = items.stream().anyMatch(item -> item.action.source() != null);
-        return documents.outcomes(acks, timeToAnswer(request), withSources).thenApply(outcomes -> {
+        List<SourceFilter> sources = items.stream().anyMatch(item -> item.action.source() != null)
+                ? items.stream()
+                        .map(item -> requireNonNullElse(item.action.source(), SourceFilter.ALL))
+                        .toList()
+                : List.of();
+        return documents.outcomes(acks, timeToAnswer(request), sources).thenApply(outcomes -> {
             IntStream.range(0, items.size()).forEach(i -> items.get(i).outcome = outcomes.get(i));
             return acks;
         });

@@ -88,7 +88,7 @@ final class DocumentJson {
             out.writeObjectPropertyStart("get");
             putSeqNo(outcome.seqNo(), out);
             out.writeBooleanProperty("found", true);
-            putSource(item.action.source().apply(outcome.detail()), out);
+            putSource(outcome.detail(), out);
             out.writeEndObject();
         }
     }

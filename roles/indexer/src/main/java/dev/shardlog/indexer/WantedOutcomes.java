@@ -1,0 +1,100 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.indexer.segments.Positions;
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.query.model.SourceFilter;
+import dev.shardlog.runtime.Done;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcomes that one question wants of one partition. Filtered sources are taken as they are applied, since the whole
+ * ones together may be more than {@link RecentSources} keeps. The loop and the apply lane take turns with it.
+ */
+final class WantedOutcomes {
+    private static final int BYTES_PER_NOTE = 128;
+
+    /** One whose source has to be filtered, or which may be in its shard's notes. */
+    private record Unfinished(int place, Outcome recent) {}
+
+    private final int[] slots;
+    private final long[] positions;
+    private final List<SourceFilter> filters;
+    private final DetailRoom room;
+    private final @Nullable Outcome[] found;
+    private final Queue<Unfinished> unfinished = new ArrayDeque<>();
+
+    /** By slot, a position below which every wanted write lies. */
+    final long[] floors;
+
+    WantedOutcomes(int[] slots, long[] positions, List<SourceFilter> filters, DetailRoom room, int slotCount) {
+        this.slots = slots;
+        this.positions = positions;
+        this.filters = filters;
+        this.room = room;
+        this.found = new Outcome[slots.length];
+        this.floors = new long[slotCount];
+        for (int place = 0; place < slots.length; place++) {
+            floors[slots[place]] = Math.max(floors[slots[place]], positions[place] + 1);
+        }
+    }
+
+    /** Whether it is time to {@link #take} some. */
+    boolean isDue(long[] applied) {
+        return Positions.reach(applied, floors)
+                || (room.takesEarly() && IntStream.range(0, found.length).anyMatch(place -> isNew(place, applied)));
+    }
+
+    private boolean isNew(int place, long[] applied) {
+        return found[place] == null && positions[place] < applied[slots[place]];
+    }
+
+    /** Takes those that have been applied. It leaves what is no work for the loop to {@link #finishSome}. */
+    void take(long[] applied, RecentOutcomes outcomes) {
+        for (int place = 0; place < found.length; place++) {
+            if (isNew(place, applied)) {
+                Outcome recent = outcomes.at(slots[place], positions[place]);
+                if (!recent.isKnown()
+                        || (room.takesSources() && outcomes.mayLackSource(slots[place], positions[place]))
+                        || room.narrows(recent, filters.get(place))) {
+                    unfinished.add(new Unfinished(place, recent));
+                } else {
+                    found[place] = room.fit(recent, filters.get(place));
+                }
+            }
+        }
+    }
+
+    boolean hasUnfinished() {
+        return !unfinished.isEmpty();
+    }
+
+    /** Goes on for as long as a round may take. Only the writes of requests that have an idempotency key are in the notes. */
+    Done finishSome(Applier applier) throws IOException {
+        for (long bytes = 0; bytes < Applier.ROUND_BYTES && !unfinished.isEmpty(); ) {
+            Unfinished next = unfinished.remove();
+            Outcome noted = next.recent().detail().length > 0
+                    ? next.recent()
+                    : applier.notedOutcome(slots[next.place()], positions[next.place()]);
+            bytes += BYTES_PER_NOTE + noted.detail().length;
+            found[next.place()] = room.fit(noted.isKnown() ? noted : next.recent(), filters.get(next.place()));
+        }
+        return Done.DONE;
+    }
+
+    boolean isWhole() {
+        return Arrays.stream(found).allMatch(Objects::nonNull);
+    }
+
+    List<Outcome> all() {
+        return Arrays.stream(found).map(outcome -> requireNonNull(outcome)).toList();
+    }
+}
