@@ -1,9 +1,9 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.indexer.segments.Positions;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Done;
 import java.io.IOException;

@@ -1,19 +1,19 @@
 package dev.shardlog.writer;
 
-import dev.shardlog.protocol.EndingNames;
-import dev.shardlog.runtime.Loop;
-import dev.shardlog.cluster.Metadata;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Reservations;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
+import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package dev.shardlog.writer;
 
-import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.runtime.Done;
@@ -57,9 +57,9 @@ final class UnheardDeletions {
             loop.when(
                     loop.within(LONGEST_CATCH_UP, "reading the metadata", metadata.sync()),
                     state -> {
- hear(AliasHistory.endingNames(state));
- catchingUp--;
-},
+                        hear(AliasHistory.endingNames(state));
+                        catchingUp--;
+                    },
                     failure -> catchingUp--);
         }
         return catchingUp > 0 || (!announced.isEmpty() && entry.writesTo(announced::containsKey));

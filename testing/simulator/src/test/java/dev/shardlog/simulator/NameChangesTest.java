@@ -317,12 +317,16 @@ class NameChangesTest {
     @Test
     void listsThatTakeManyTriesGetTheSameAnswers() {
         http.await("PUT /blue/_doc/a?refresh=true", "{}");
-        http.await("POST /_aliases", "{\"actions\":[{\"add\":{\"index\":\"blue\",\"aliases\":[" + joined(100, n -> "\"t" + n + "\"") + "]}}]}");
+        http.await(
+                "POST /_aliases",
+                "{\"actions\":[{\"add\":{\"index\":\"blue\",\"aliases\":[" + joined(100, n -> "\"t" + n + "\"")
+                        + "]}}]}");
         String list = joined(100, n -> "*x" + n) + ",*99";
 
         assertThat(count(list)).isOne();
         assertThat(http.await("GET /" + list + "/_mapping", "").propertyNames()).containsExactly("blue");
-        assertThat(http.await("GET /_alias/" + list, "").at("/blue/aliases").propertyNames()).containsExactly("t99");
+        assertThat(http.await("GET /_alias/" + list, "").at("/blue/aliases").propertyNames())
+                .containsExactly("t99");
     }
 
     @Test

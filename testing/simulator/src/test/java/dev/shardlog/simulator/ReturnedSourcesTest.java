@@ -21,8 +21,8 @@ class ReturnedSourcesTest {
         JsonNode items = http.await(
                         "POST /shop/_bulk",
                         IntStream.rangeClosed(1, UPDATES)
-                                .mapToObj(n ->
-                                        "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{\"n\":" + n + "},\"_source\":" + source + "}\n")
+                                .mapToObj(n -> "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{\"n\":" + n + "},\"_source\":"
+                                        + source + "}\n")
                                 .collect(Collectors.joining()))
                 .get("items");
 
@@ -35,8 +35,11 @@ class ReturnedSourcesTest {
     void onlyWhatIsReturnedCountsTowardTheLimit() {
         JsonNode items = updates("\"n\"");
         assertThat(items.findValuesAsString("status")).as("a small answer").containsOnly("200");
-        assertThat(items.findValues("_source")).map(JsonNode::toString)
-                .isEqualTo(IntStream.rangeClosed(1, UPDATES).mapToObj(n -> "{\"n\":" + n + "}").toList());
+        assertThat(items.findValues("_source"))
+                .map(JsonNode::toString)
+                .isEqualTo(IntStream.rangeClosed(1, UPDATES)
+                        .mapToObj(n -> "{\"n\":" + n + "}")
+                        .toList());
     }
 
     @Test

@@ -1,12 +1,12 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.documents.mapping.Names;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.Write;
@@ -49,9 +49,11 @@ class UnheardDeletionTest {
 
     private Wires.Rule cutWriterFrom(String... others) {
         return world.wires()
-                .drop(message -> Stream.of(others).anyMatch(other ->
-                        (message.to().equals(WRITER) && message.from().startsWith(other))
-                        || (message.from().equals(WRITER) && message.to().startsWith(other))));
+                .drop(message -> Stream.of(others)
+                        .anyMatch(other ->
+                                (message.to().equals(WRITER) && message.from().startsWith(other))
+                                        || (message.from().equals(WRITER)
+                                                && message.to().startsWith(other))));
     }
 
     private void deleteInVain() {
@@ -76,7 +78,8 @@ class UnheardDeletionTest {
     void aWriterThatWakesCatchesUpBeforeItLogs() {
         cluster.node(WRITER).pause();
         world.wires().drop(message -> message.request() instanceof EndingNames);
-        Wires.Rule news = world.wires().hold(message -> message.to().equals(WRITER) && message.from().startsWith("metadata"));
+        Wires.Rule news = world.wires()
+                .hold(message -> message.to().equals(WRITER) && message.from().startsWith("metadata"));
         deleteInVain();
         CompletableFuture<List<Ack>> acks = write("shop");
         world.runFor(Duration.ofMillis(50));
