@@ -15,7 +15,15 @@
 | A late page | Every earlier hit came with its source. Only those around the page do |
 | A rounded `search_after`, `track_total_hits: -1`, blank lines in `_bulk` and `_msearch` | They are taken |
 
-`-0.0`, the words of `stats` on a boolean, names of time zones and `-` in a list of indexes are declared in the manual instead.
+Five more were then sent to OpenSearch 3.5 and to this release, side by side.
+
+| Difference | Verdict |
+|---|---|
+| In `stats` of a boolean, `min_as_string` was `"false"`, which a script takes for true | Fixed: it is `false`. `AggregatingTest.theStatsOfABooleanHaveBooleans` |
+| `-0.0` | Declared. Ours is the right answer: OpenSearch's `"gte": 0` misses it |
+| `-` in a list of indexes, also in a `DELETE` | A 400 that names it, and nothing changes |
+| `PUT /ALIAS/_mapping` on several indexes | The same |
+| A zone's name in a date | A 400 for a `date` field, and `text` for a dynamic one, which is now declared. Taking it would make a write's outcome depend on each JVM's table of zones |
 
 **Tests.** The last section of `edges.txt`, which is compared with OpenSearch 3.5; three in `SearchingTest`; `LatePagesTest`. The rounded `search_after` and the nested facets were not compared with OpenSearch.
 
@@ -23,5 +31,3 @@
 lacking sources are asked for in turn, and those in hand are kept.
 
 **Cost.** A late page can take another round for each index, and nested facets one more. Not measured.
-
-**Left.** `PUT /ALIAS/_mapping` on several indexes was reported as refused, and not looked at.

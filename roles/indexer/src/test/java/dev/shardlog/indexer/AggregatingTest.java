@@ -31,6 +31,18 @@ class AggregatingTest {
     }
 
     @Test
+    void theStatsOfABooleanHaveBooleans() {
+        rig.appendAll(List.of(Write.upsert("shop", "a", "{\"on\":true}"), Write.upsert("shop", "b", "{\"on\":false}")));
+        rig.refresh("shop");
+
+        JsonNode stats = aggregate("{'stats': {'field': 'on'}}");
+
+        assertThat(stats.get("min_as_string")).hasToString("false");
+        assertThat(stats.get("avg_as_string")).hasToString("true");
+        assertThat(aggregate("{'max': {'field': 'on'}}").get("value_as_string")).hasToString("\"true\"");
+    }
+
+    @Test
     void theCommonestTermsAreExactEvenWhenTheFirstRoundCannotTell() {
         JsonNode firstRoundOnly = aggregate("{'terms': {'field': 'brand', 'shard_size': 70}}");
         long bound = firstRoundOnly.get("doc_count_error_upper_bound").longValue();

@@ -278,7 +278,7 @@ public final class AggregationMerger {
             } else {
                 json.put(name, figure.of(summary));
                 if (summary.count() > 0 || metric.figure() != null) {
-                    metric.column().putReadable(json, name, figure.of(summary));
+                    metric.column().putReadable(json, name, figure.of(summary), metric.figure() == null);
                 }
             }
         }

@@ -137,8 +137,12 @@ public record Column(String path, @Nullable FieldType type, List<String> floatIn
         }
     }
 
-    /** The same for a figure. A mean of booleans is true unless it is 0. */
-    void putReadable(ObjectNode json, String name, double figure) {
-        putReadable(json, name, (long) (type == FieldType.BOOLEAN ? Math.signum(figure) : figure));
+    /** The same for a figure. A mean of booleans is true unless it is 0, and among {@code stats} that is no string. */
+    void putReadable(ObjectNode json, String name, double figure, boolean amongStats) {
+        if (type == FieldType.BOOLEAN && amongStats) {
+            json.put(name + "_as_string", figure != 0);
+        } else {
+            putReadable(json, name, (long) (type == FieldType.BOOLEAN ? Math.signum(figure) : figure));
+        }
     }
 }
