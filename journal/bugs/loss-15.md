@@ -16,7 +16,7 @@
 
 **What the files do not cover** has to be replayed. A write of 0.2.0 whose condition fails is now kept as a note (`Doubts`). If a later `if_seq_no` of 0.2.0 names its position, some client had seen it applied,
 so it is applied then, and the rest of the chain holds by itself. That needs no look ahead, and is the same on every replica. Tests: `norIsOneThatTheOldFilesDoNotCover` and `aChainOfSalesComesBackWholeAndOnlyFromTheOldRelease`.
-It costs one note for each such conflict, for good. A client that guessed such a position, and got 409, is taken for a witness. A cluster that 0.3.0 has upgraded keeps its result, unless it has to rebuild from 0.2.0's log.
+The tester's script passes with no wait before the stop. It costs one note for each such conflict, for good. A client that guessed such a position, and got 409, is taken for a witness. A cluster that 0.3.0 has upgraded keeps its result, unless it has to rebuild from 0.2.0's log.
 
 **Left, and why no fix is possible.** Take the log: upsert, upsert, update with `if_seq_no=0`. If 0.2.0 skipped the second write, the update got 200; if not, it got 409. Which it was depended on a random seed in its parser,
 and it stored the outcome nowhere but in its files. The two histories leave the same bytes, and need opposite results. The replay takes the usual one, 409. `norIsOneThatNoLaterConditionNames` is expected to fail.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-**Found by** the tester of records, a model, as a suspicion; its fixer reproduced it.
+**Found by** the tester of records, a model, as a suspicion; its fixer reproduced it on real processes: two replicas had 47 documents between them, and 46 after the upgrade. With the fix, the same script kept 48 of 48.
 
 **How it showed.** Two replicas of 0.2.0 had each skipped another acknowledged write, and the log was cleaned up. After the upgrade both had one replica's documents, and the other's were gone.
 

@@ -17,4 +17,4 @@ now it gets a 500, or a 503 with a key, that says that it is applied. The simula
 
 **Cost.** **Searches stop while the metadata has no majority.** Consumers still get records then, but a 503 in place of an empty page. Each empty page costs a read of the metadata and a call to the writer. Not measured.
 
-**Left.** A replica that has not been paused, but lags, still answers when no other can. Such answers reflect every refresh.
+**Left.** A replica that is neither paused nor cut off (wrong-27), but too slow for its writes, still answers when no other can. Such answers reflect every refresh.

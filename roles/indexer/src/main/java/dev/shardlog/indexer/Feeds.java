@@ -118,6 +118,10 @@ final class Feeds {
         return works;
     }
 
+    boolean isEmpty(int slot) {
+        return feeds.get(slot).slice == null;
+    }
+
     long bytesInHand() {
         return feeds.stream()
                 .mapToLong(feed -> feed.slice == null ? 0 : feed.slice.bytes())

@@ -233,7 +233,7 @@ final class HostedPartition {
     /** Like {@link #replica}, for a search. */
     Replica searchable(boolean evenIfLagging) {
         Lag lag = replica().lag();
-        if (!lag.hasCaughtUp() || lag.hasSlept() || (lag.isLagging() && !evenIfLagging)) {
+        if (!lag.hasCaughtUp() || lag.hasSlept() || lag.isCutOff() || (lag.isLagging() && !evenIfLagging)) {
             throw Failure.retryable(around.name() + " is " + waitingFor());
         }
         return replica();

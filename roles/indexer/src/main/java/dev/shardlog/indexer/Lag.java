@@ -3,10 +3,12 @@ package dev.shardlog.indexer;
 import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /**
  * Measures how old a replica's searches are: it notes the shards' tails, and times how long they take to become
@@ -15,6 +17,9 @@ import java.util.concurrent.TimeUnit;
 final class Lag {
     private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
     private static final Duration TOLERATED = Duration.ofSeconds(3);
+
+    /** Longer than any change of writer or of backend keeps a reader waiting. */
+    private static final Duration CUT_OFF = Duration.ofSeconds(10);
 
     private final Loop loop;
     private final LogSource log;
@@ -36,12 +41,25 @@ final class Lag {
     /** Whether the node has stood still since the tails that it last reached were asked for. */
     private boolean woken;
 
+    /** By slot, the position that it had applied, and since when it has had reason to expect more and has got none. */
+    private final long[] fed;
+
+    private final long[] fedAwakeNs;
+
+    /** Whether it has been cut off from some shard since it asked for the tails that it last reached, and since it last asked. */
+    private boolean cutOff;
+
+    private boolean cutOffInProbe;
+
     Lag(Loop loop, LogSource log, List<Integer> shards) {
         this.loop = loop;
         this.log = log;
         this.shards = shards;
         this.probedNs = loop.nowNs();
         this.updatedNs = probedNs;
+        this.fed = new long[shards.size()];
+        this.fedAwakeNs = new long[shards.size()];
+        Arrays.fill(fedAwakeNs, loop.awakeNs());
     }
 
     void update(long[] searchable) {
@@ -56,6 +74,7 @@ final class Lag {
             if (!probing) {
                 caughtUp = true;
                 woken = false;
+                cutOff = cutOffInProbe;
                 lastMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - probedNs);
                 settled |= lastMillis <= TOLERATED.toMillis() / 2;
             }
@@ -80,7 +99,34 @@ final class Lag {
         }
     }
 
+    /**
+     * Looks for a shard whose writes do not arrive. One that has no writer takes none, so it is no reason to refuse searches.
+     *
+     * @param isEmpty by slot, whether the replica has applied all that it has read
+     * @param takesWrites by shard, whether the metadata gives it an open segment and a writer that is up
+     */
+    void watch(long[] applied, IntPredicate isEmpty, IntPredicate takesWrites) {
+        for (int slot = 0; slot < applied.length; slot++) {
+            Long tail = tails.get(shards.get(slot));
+            boolean expects =
+                    tail == null ? takesWrites.test(shards.get(slot)) : applied[slot] < tail && isEmpty.test(slot);
+            if (!expects || applied[slot] > fed[slot]) {
+                fed[slot] = applied[slot];
+                fedAwakeNs[slot] = loop.awakeNs();
+            } else if (loop.hasBeenAwake(fedAwakeNs[slot], CUT_OFF) && loop.hasElapsed(probedNs, CUT_OFF)) {
+                cutOff = true;
+                cutOffInProbe = true;
+            }
+        }
+    }
+
+    /** Whether it has long got nothing of some shard, and so may lack writes of any age. */
+    boolean isCutOff() {
+        return cutOff;
+    }
+
     private void probe() {
+        cutOffInProbe = false;
         probing = true;
         probedNs = loop.nowNs();
         tails.clear();
@@ -97,7 +143,7 @@ final class Lag {
     }
 
     boolean isLagging() {
-        return !settled || hasSlept() || Math.max(lastMillis, millis()) > TOLERATED.toMillis();
+        return !settled || hasSlept() || cutOff || Math.max(lastMillis, millis()) > TOLERATED.toMillis();
     }
 
     /** Whether it is well on the way to lagging, for want of writes that it knows of. */

@@ -2,6 +2,7 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Outcome;
@@ -126,6 +127,7 @@ final class Replica implements LocalCopy {
     }
 
     void tick() {
+        lag.watch(applied, feeds::isEmpty, this::takesWrites);
         lag.update(searchable);
         waiters.check(closed);
         jobs.planMerges();
@@ -135,6 +137,12 @@ final class Replica implements LocalCopy {
         if (!closed && store.hasUnusedFiles()) {
             loop.detach(run(lanes.index(), done(store::deleteUnusedFiles)));
         }
+    }
+
+    private boolean takesWrites(int shard) {
+        ClusterState state = around.metadata().state();
+        Member owner = state.ownerOf(shard);
+        return owner != null && owner.up() && state.shard(shard).isOpen();
     }
 
     private void apply() {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One shard, which gets a write each millisecond. */
 class LagTest implements LogSource {
@@ -17,6 +19,8 @@ class LagTest implements LogSource {
     private long tail = 20_000;
     private long searchable;
     private boolean confirmed = true;
+    private boolean hasWriter = true;
+    private boolean reading = true;
 
     @Override
     public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
@@ -32,6 +36,7 @@ class LagTest implements LogSource {
         world.runFor(Duration.ofMillis(100));
         tail += 100;
         searchable = Math.min(tail, searchable + 100L * writesPerMilli);
+        lag.watch(new long[] {searchable}, slot -> !reading, shard -> hasWriter);
         lag.update(new long[] {searchable});
     }
 
@@ -71,6 +76,41 @@ class LagTest implements LogSource {
         step(1000);
         step(1000);
         assertThat(lag.hasSlept()).isFalse();
+    }
+
+    @ParameterizedTest(name = "tails: {0}, records: {1}, a writer: {2}")
+    @CsvSource({
+        "false, false, true, true",
+        "true, false, true, true",
+        "false, false, false, false",
+        "true, true, true, false"
+    })
+    void aReplicaIsCutOffOnlyIfWritesMayBeAcknowledgedThatDoNotArrive(
+            boolean tails, boolean records, boolean writer, boolean cutOff) {
+        step(1000);
+        step(1000);
+        confirmed = tails;
+        reading = records;
+        hasWriter = writer;
+        for (int steps = 0; steps < 90; steps++) {
+            step(0);
+        }
+        assertThat(lag.isCutOff()).isFalse();
+        for (int steps = 0; steps < 30; steps++) {
+            step(0);
+        }
+        assertThat(lag.isCutOff()).isEqualTo(cutOff);
+
+        confirmed = true;
+        reading = true;
+        for (int steps = 0; steps < 50; steps++) {
+            step(1);
+            assertThat(lag.isCutOff()).as("while it is still as far behind").isEqualTo(cutOff);
+        }
+        for (int steps = 0; steps < 3; steps++) {
+            step(1000);
+        }
+        assertThat(lag.isCutOff()).isFalse();
     }
 
     @Test

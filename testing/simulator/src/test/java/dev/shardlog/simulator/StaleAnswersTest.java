@@ -9,8 +9,11 @@ import dev.shardlog.reader.Page;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that does not hear the metadata gives a right answer or a refusal. */
 class StaleAnswersTest {
@@ -73,6 +76,39 @@ class StaleAnswersTest {
         stall.lift();
 
         assertThat(scene.world.await(get).json().at("/_source/price").asInt()).isEqualTo(2);
+    }
+
+    @ParameterizedTest(name = "the writers run: {0}")
+    @ValueSource(booleans = {true, false})
+    void anIndexerThatIsCutOffFromTheWritersStopsAnswering(boolean writersRun) {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 2, 2, Duration.ofDays(1)), "brokers");
+        Http http = new Http(scene.cluster, "shop");
+        http.await("PUT /shop/_doc/a?refresh=true", "{}");
+        scene.runMillis(2000);
+        scene.cluster.node("indexer-2").kill();
+        Wires.Rule cut = scene.world
+                .wires()
+                .drop(message -> message.from().equals("indexer-1")
+                        && (message.to().startsWith("writer") || message.to().startsWith("broker")));
+        if (writersRun) {
+            scene.call(0).await();
+        } else {
+            List.of("writer-1", "writer-2")
+                    .forEach(name -> scene.cluster.node(name).kill());
+        }
+        scene.runMillis(12_000);
+
+        // This client gives up just before the gateway does.
+        assertThat(count(scene, http).status()).isIn(writersRun ? List.of(Http.TIMED_OUT, 503) : List.of(200));
+
+        cut.lift();
+        assertThat(count(scene, http).status()).isEqualTo(200);
+    }
+
+    private static Http.Answer count(Scene scene, Http http) {
+        CompletableFuture<Http.Answer> count = new CompletableFuture<>();
+        http.sendTo("indexer-1", "GET /shop/_count", "", null, count::complete);
+        return scene.world.await(count);
     }
 
     @Test
