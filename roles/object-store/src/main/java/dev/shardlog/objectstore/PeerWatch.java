@@ -1,5 +1,7 @@
 package dev.shardlog.objectstore;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import dev.shardlog.objectstore.StoreMessages.StoreHello;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -16,8 +18,10 @@ final class PeerWatch {
 
     private final Loop loop;
     private final StorePeers peers;
-    /** Since when each has been. */
-    private final NavigableMap<Integer, Long> silent = new TreeMap<>();
+    private final NavigableSet<Integer> silent = new TreeSet<>();
+
+    /** The peers that are silent or not caught up, and since when. */
+    private final NavigableMap<Integer, Long> absent = new TreeMap<>();
 
     private long failures;
     private long failuresMadeGood;
@@ -35,19 +39,19 @@ final class PeerWatch {
                         peers.call(node, new StoreHello()),
                         standing -> {
                             silent.remove(node);
+ if (standing.caughtUp()) { absent.remove(node); } else { absent.putIfAbsent(node, loop.nowNs()); }
                             greetLater(node);
                         },
                         failure -> {
-                            silent.putIfAbsent(node, loop.nowNs());
+                            silent.add(node); absent.putIfAbsent(node, loop.nowNs());
                             failed();
                             greetLater(node);
                         }));
     }
 
-    /** The one peer that is silent, if it has been for so long; otherwise {@link StoreMessages#NOBODY}. */
+    /** The one peer that is absent, if it has been for so long; otherwise {@link StoreMessages#NOBODY}. */
     int absentFor(Duration absence) {
-        return silent.size() == 1 && loop.hasElapsed(silent.firstEntry().getValue(), absence)
-                ? silent.firstKey()
+        return absent.size() == 1 && loop.hasElapsed(absent.firstEntry().getValue(), absence) ? absent.firstKey()
                 : StoreMessages.NOBODY;
     }
 
@@ -68,7 +72,7 @@ final class PeerWatch {
     List<String> problems() {
         if (!silent.isEmpty()) {
             return List.of("cannot reach the object stores at "
-                    + silent.keySet().stream().map(peers::address).toList() + ", so objects may lack copies");
+                    + silent.stream().map(peers::address).toList() + ", so objects may lack copies");
         }
         return isBehind()
                 ? List.of("has yet to compare itself with the other object stores, so it may lack copies")

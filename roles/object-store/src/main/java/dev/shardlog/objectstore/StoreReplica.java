@@ -303,15 +303,14 @@ final class StoreReplica {
     }
 
     private CompletableFuture<Page> scan(StoreScan scan) {
-        dissents += scan.leftOut() == leftOut ? 0 : 1;
+        Summary theirs = scan.own();
+        dissents += theirs == null || theirs.node() == leftOut || scan.leftOut() == leftOut ? 0 : 1;
         if (scan.recoveringRun() != 0 && !recentRuns.contains(scan.recoveringRun())) {
             token = loop.random().nextLong();
             recentRuns.add(scan.recoveringRun());
             if (recentRuns.size() > MAX_RECENT_RUNS) {
                 recentRuns.remove();
-            }
-        }
-        Summary theirs = scan.own();
+            } }
         if (theirs == null) {
             return completedFuture(page(settledFloor(), scan.span(), local.scan(scan.span())));
         }

@@ -96,16 +96,27 @@ class AbsenceTest {
         assertThat(store.copies("a")).isEqualTo(3);
     }
 
-    @Test
-    void aNodeThatOnlyOnePeerCannotReachIsNotLeftOut() {
-        world.wires().drop(sent -> !sent.from().equals(name(1)) && !sent.to().equals(name(1)));
-        world.runFor(LONG);
-        long horizon = store.nodes[0].local().horizon();
-        for (int put = 0; put < 3; put++) {
-            world.await(store.put(1, "a" + put, 1));
+    /** One that restarts behind such a link never catches up. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tombstonesAlsoGoWhileOneLinkIsCut(boolean restarts) {
+        world.await(store.put(0, "deleted", 10));
+        store.settle();
+        Wires.Rule cut = world.wires().drop(sent -> !sent.from().equals(name(1)) && !sent.to().equals(name(1)));
+        if (restarts) {
+            store.restart(2, store.disk(2));
         }
         world.runFor(LONG);
-        assertThat(store.nodes[0].local().horizon()).isEqualTo(horizon);
-        assertThat(get(0, "a0")).contains(1);
+        world.await(store.put(0, "kept", 20));
+        world.await(store.delete(0, List.of("deleted", "absent")));
+        world.runFor(LONG);
+        for (int node = 0; node < (restarts ? 2 : 3); node++) {
+            assertThat(store.nodes[node].local().size()).as("the keys of node %d", node).isEqualTo(1);
+        }
+
+        cut.lift();
+        store.settle();
+        assertThat(store.copies("deleted")).isZero();
+        assertThat(store.copies("kept")).isEqualTo(3);
     }
 }

@@ -200,21 +200,20 @@ class ChaosTest {
                             .isTrue());
         }
 
-        /** It comes back with what it had, either still running or restarted, and sometimes to one peer before the others. */
+        /** It comes back with what it had, either still running or restarted, and sometimes to one peer before the others. Or it misses only one peer. */
         private void keepAway(int node) {
             String name = SimStore.name(node);
-            int way = random.nextInt(3);
+            int way = random.nextInt(5);
+ int onlyPeer = way < 3 ? -1 : (node + 1) % count;
             Duration away = Duration.ofSeconds(12).plus(millis(6000));
-            for (int peer = 0; peer < count; peer++) {
+            for (int peer = Math.max(0, onlyPeer); peer < (onlyPeer < 0 ? count : onlyPeer + 1); peer++) {
                 Set<String> link = new HashSet<>(List.of(name, SimStore.name(peer)));
                 Wires.Rule cut =
                         world.wires().drop(sent -> link.equals(new HashSet<>(List.of(sent.from(), sent.to()))));
                 world.after(way == 0 ? away.plus(millis(4000)) : away, cut::lift);
             }
             if (way == 1) {
-                store.hosts[node].kill();
-            }
-            world.runFor(away.minus(millis(2000)));
+                store.hosts[node].kill(); } else if (way == 4) { store.restart(node, store.disk(node)); } world.runFor(away.minus(millis(2000)));
         }
 
         private void injectFault() {
