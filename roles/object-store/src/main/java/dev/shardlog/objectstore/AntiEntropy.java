@@ -246,9 +246,7 @@ final class AntiEntropy {
 
         /** Whether a tombstone has done its work: no holder but one that is left out has an older object, or will take one. */
         private boolean isSpent(Row row) {
-            int excused = without != NOBODY && peers.holds(without, row.newest().key())
-                    ? 1
-                    : 0;
+            int excused = without != NOBODY && peers.holds(without, row.newest().key()) ? 1 : 0;
             return !row.newest().live()
                     && row.newest().version() <= local.horizon()
                     && row.byNode().values().stream().noneMatch(KeyVersion::live)
@@ -298,12 +296,17 @@ final class AntiEntropy {
             if (copyFailure != null) {
                 return failedFuture(copyFailure);
             }
-            return replica.raiseHorizon(without == NOBODY || (unanimous && isUndisputed.getAsBoolean()) ? reach : peersHorizon());
+            return replica.raiseHorizon(
+                    without == NOBODY || (unanimous && isUndisputed.getAsBoolean()) ? reach : peersHorizon());
         }
 
         /** Each key here has another holder that was compared, and that one has all there is below its horizon. */
         private long peersHorizon() {
-            return atStart.stream().filter(each -> each.node() != peers.self()).mapToLong(Standing::horizon).min().orElseThrow();
+            return atStart.stream()
+                    .filter(each -> each.node() != peers.self())
+                    .mapToLong(Standing::horizon)
+                    .min()
+                    .orElseThrow();
         }
     }
 }

@@ -1,13 +1,13 @@
 package dev.shardlog.objectstore;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import dev.shardlog.objectstore.StoreMessages.StoreHello;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Knows whether this node may have missed writes. It greets each peer once a second, since on a large store the
@@ -39,11 +39,16 @@ final class PeerWatch {
                         peers.call(node, new StoreHello()),
                         standing -> {
                             silent.remove(node);
- if (standing.caughtUp()) { absent.remove(node); } else { absent.putIfAbsent(node, loop.nowNs()); }
+                            if (standing.caughtUp()) {
+                                absent.remove(node);
+                            } else {
+                                absent.putIfAbsent(node, loop.nowNs());
+                            }
                             greetLater(node);
                         },
                         failure -> {
-                            silent.add(node); absent.putIfAbsent(node, loop.nowNs());
+                            silent.add(node);
+                            absent.putIfAbsent(node, loop.nowNs());
                             failed();
                             greetLater(node);
                         }));
@@ -51,7 +56,8 @@ final class PeerWatch {
 
     /** The one peer that is absent, if it has been for so long; otherwise {@link StoreMessages#NOBODY}. */
     int absentFor(Duration absence) {
-        return absent.size() == 1 && loop.hasElapsed(absent.firstEntry().getValue(), absence) ? absent.firstKey()
+        return absent.size() == 1 && loop.hasElapsed(absent.firstEntry().getValue(), absence)
+                ? absent.firstKey()
                 : StoreMessages.NOBODY;
     }
 

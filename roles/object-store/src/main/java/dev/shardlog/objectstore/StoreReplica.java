@@ -310,7 +310,8 @@ final class StoreReplica {
             recentRuns.add(scan.recoveringRun());
             if (recentRuns.size() > MAX_RECENT_RUNS) {
                 recentRuns.remove();
-            } }
+            }
+        }
         if (theirs == null) {
             return completedFuture(page(settledFloor(), scan.span(), local.scan(scan.span())));
         }

@@ -102,7 +102,8 @@ class AbsenceTest {
     void tombstonesAlsoGoWhileOneLinkIsCut(boolean restarts) {
         world.await(store.put(0, "deleted", 10));
         store.settle();
-        Wires.Rule cut = world.wires().drop(sent -> !sent.from().equals(name(1)) && !sent.to().equals(name(1)));
+        Wires.Rule cut = world.wires()
+                .drop(sent -> !sent.from().equals(name(1)) && !sent.to().equals(name(1)));
         if (restarts) {
             store.restart(2, store.disk(2));
         }
@@ -111,7 +112,9 @@ class AbsenceTest {
         world.await(store.delete(0, List.of("deleted", "absent")));
         world.runFor(LONG);
         for (int node = 0; node < (restarts ? 2 : 3); node++) {
-            assertThat(store.nodes[node].local().size()).as("the keys of node %d", node).isEqualTo(1);
+            assertThat(store.nodes[node].local().size())
+                    .as("the keys of node %d", node)
+                    .isEqualTo(1);
         }
 
         cut.lift();

@@ -204,7 +204,7 @@ class ChaosTest {
         private void keepAway(int node) {
             String name = SimStore.name(node);
             int way = random.nextInt(5);
- int onlyPeer = way < 3 ? -1 : (node + 1) % count;
+            int onlyPeer = way < 3 ? -1 : (node + 1) % count;
             Duration away = Duration.ofSeconds(12).plus(millis(6000));
             for (int peer = Math.max(0, onlyPeer); peer < (onlyPeer < 0 ? count : onlyPeer + 1); peer++) {
                 Set<String> link = new HashSet<>(List.of(name, SimStore.name(peer)));
@@ -213,7 +213,11 @@ class ChaosTest {
                 world.after(way == 0 ? away.plus(millis(4000)) : away, cut::lift);
             }
             if (way == 1) {
-                store.hosts[node].kill(); } else if (way == 4) { store.restart(node, store.disk(node)); } world.runFor(away.minus(millis(2000)));
+                store.hosts[node].kill();
+            } else if (way == 4) {
+                store.restart(node, store.disk(node));
+            }
+            world.runFor(away.minus(millis(2000)));
         }
 
         private void injectFault() {
