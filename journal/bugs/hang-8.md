@@ -4,7 +4,7 @@
 
 **Cause.** Calls were failed by a task on the client's loop, and a loop that has stopped drops its queue. A call that raced `close`, or came after it, stayed open. An exception from an `AckListener` stopped that loop.
 
-**Fix.** `OpenCalls` holds every future that a caller has, and fails them, and any later one, from the thread that stops the client. A listener's exception is logged.
+**Fix.** `OpenCalls` holds every future that a caller has, and fails them, and any later one, from the thread that stops the client. Whatever a listener throws is logged; at first an `Error`, such as a failed assertion, still stopped the client.
 
 **Tests.** `ShardlogClientTest`.
 

@@ -34,7 +34,7 @@ so all its writes wait at a writer that has missed a change. The table of aliase
 - A gateway whose fence fails now tells every writer which names are ending (`EndingNames`). One that is behind holds writes to those, and only those, until it has caught up.
 - A writer that has been paused for 5 s reads the metadata before it logs anything new, and waits up to 1 s for that. It is in the writer, since Java clients pass no gateway.
 
-`UnheardDeletionTest` has a test for each. The cost is that round trip after a long pause, or 1 s without the metadata.
+`UnheardDeletionTest` has a test for each, and one for a swap that deletes the index. The cost is that round trip after a long pause, or 1 s without the metadata.
 
 **Open.** A writer that neither the metadata nor any gateway reaches, and that no heir seals, still logs such writes in the old index. `UnheardDeletionTest.norIsAnythingLostIfNoGatewayReachesItEither` is expected to fail.
 That writer sees just what it would in an outage of the metadata, in which it must take writes (W7). Three ways round were weighed, and none was built:

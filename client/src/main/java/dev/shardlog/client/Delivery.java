@@ -82,8 +82,9 @@ final class Delivery {
                         request.writes(), acks, indexes, inDoubt, error == null ? null : Failure.of(error)));
     }
 
+    /** A request that has no other copy needs the question only as a fence. */
     private CompletableFuture<Done> begin(Layout present) {
-        return request.sender() == Numbered.Sender.THIS_NODE && hasIndexes()
+        return request.sender() == Numbered.Sender.THIS_NODE && hasIndexes() && router.areSwapsFenced(aliases, names)
                 ? send(request.producer(), present, present.parts())
                 : deliver(request.producer(), present);
     }

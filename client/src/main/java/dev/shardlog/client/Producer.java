@@ -70,7 +70,7 @@ public final class Producer implements AutoCloseable {
     private static void tell(AckListener listener, int write, Ack ack) {
         try {
             listener.acked(write, ack);
-        } catch (RuntimeException thrown) {
+        } catch (Throwable thrown) {
             LOG.warn("an AckListener has thrown", thrown);
         }
     }

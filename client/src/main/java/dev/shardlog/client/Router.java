@@ -176,6 +176,7 @@ public final class Router {
 
     private final Loop loop;
     private final Detours detours;
+    private final SwapFence swaps;
     private final Trigger flush;
     private final ArrayDeque<ShardQueue> scheduled = new ArrayDeque<>();
     private final Set<ShardQueue> paused = new LinkedHashSet<>();
@@ -194,6 +195,7 @@ public final class Router {
         this.loop = loop;
         this.routes = routes;
         this.detours = new Detours(loop, network, this::routes, this::resendTo);
+        this.swaps = new SwapFence(loop, this);
         this.flush = new Trigger(loop, LINGER, this::flush);
         this.lastPauseNs = loop.nowNs() - loop.timings().slowAnswer().toNanos();
         noteTime(routes);
@@ -248,11 +250,23 @@ public final class Router {
         return waiting.stream().filter(lane -> ofShard.test(lane.shard)).toList();
     }
 
-    /** Takes newer aliases. Without this, it fetches them from the first writer that refuses its old ones. */
+    /** Takes the metadata's aliases. Without this, it fetches them from the first writer that refuses its old ones. */
     public void update(Aliases latest) {
+        take(latest);
+        if (routes.shards() > 0) {
+            swaps.follow();
+        }
+    }
+
+    private void take(Aliases latest) {
         if (latest.version() > aliases.version()) {
             aliases = latest;
         }
+    }
+
+    /** As {@link SwapFence#covers}. */
+    boolean areSwapsFenced(Aliases known, Set<String> names) {
+        return swaps.covers(known, names);
     }
 
     /**
@@ -290,7 +304,7 @@ public final class Router {
 
     CompletableFuture<Done> fetchAliases(Address writer) {
         return new AliasDownload(detours, writer).run().thenApply(fetched -> {
-            update(fetched);
+            take(fetched);
             return Done.DONE;
         });
     }

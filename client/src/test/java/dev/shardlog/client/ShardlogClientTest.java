@@ -1,5 +1,7 @@
 package dev.shardlog.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,8 +56,9 @@ class ShardlogClientTest {
         }
     }
 
-    @Test
-    void aListenerThatThrowsStopsNothing() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aListenerThatThrowsStopsNothing(boolean error) {
         World world = new World(1);
         SimNode app = world.start("app");
         SimNode writer = world.start("writer");
@@ -69,6 +72,9 @@ class ShardlogClientTest {
 
         CompletableFuture<List<Ack>> acks = new Producer(app, router, ProducerOptions.DEFAULT)
                 .append(WRITES, (write, ack) -> {
+                    if (error) {
+ throw new AssertionError("a check of the caller's");
+}
                     throw new IllegalStateException("a bug of the caller's");
                 });
         assertThat(world.await(acks)).containsExactly(new Ack(0, 7, 9));

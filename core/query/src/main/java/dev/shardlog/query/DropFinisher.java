@@ -14,7 +14,6 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerId;
-import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
@@ -126,13 +125,12 @@ final class DropFinisher {
         return access.loop.nowNs() + APPEND_PATIENCE.toNanos();
     }
 
-    /** All nodes send the drops as the same request, so that each is logged once. A second would do no harm. */
+    /** All nodes send the drops as the same request, so that each is logged once. If a shard has forgotten that, they are sent anew. */
     private CompletableFuture<List<Ack>> drop(ProducerId dropper, String name, int generation, int shards) {
-        List<Write> drops = Drops.of(name, generation, shards);
-        return log.append(dropper, drops, deadlineNs())
+        return log.append(dropper, Drops.of(name, generation, shards), deadlineNs())
                 .exceptionallyCompose(error -> Failure.of(error).isTransient()
                         ? failedFuture(error)
-                        : log.append(ProducerId.issue(access.loop, access.metadata.nowMicros()), drops, deadlineNs()));
+                        : log.append(ProducerId.issue(access.loop, access.metadata.nowMicros()), Drops.again(name, generation, shards), deadlineNs()));
     }
 
     /** The mapping outlives every idempotency key, so that a replica which replays a write finds the same outcome. */

@@ -1,5 +1,7 @@
 package dev.shardlog.query;
 
+import dev.shardlog.documents.writes.Drops;
+import dev.shardlog.runtime.MemoryQueue;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -29,6 +31,12 @@ final class EarlierWrites {
     private static final Duration BEFORE_READING = Duration.ofSeconds(1);
     private static final long MOST_RECORDS = 200_000;
 
+    /** A page is at least one block, which may have 16 MiB. */
+    private static final int PAGES_AT_ONCE = 2;
+
+    private record Page(int records, boolean written) {}
+
+    private final MemoryQueue reads;
     private final Access access;
     private final DocumentClient documents;
     private final IndexClient.Log log;
@@ -36,6 +44,7 @@ final class EarlierWrites {
     EarlierWrites(DocumentClient documents, IndexClient.Log log) {
         this.access = documents.access;
         this.documents = documents;
+        this.reads = new MemoryQueue(access.loop, PAGES_AT_ONCE);
         this.log = log;
     }
 
@@ -105,9 +114,11 @@ final class EarlierWrites {
                 return completedFuture(false);
             }
             if (from < Access.tailIn(tails, shard)) {
-                return log.read(shard, from)
-                        .thenComposeAsync(
-                                page -> read(shard, from + page.size(), isWritten(page, written)), access.loop);
+                return reads.take(1).thenCompose(turn -> Done.now()
+                                .thenCompose(ready -> result.isDone() ? completedFuture(List.<LogRecord>of()) : log.read(shard, from))
+                                .thenApply(page -> new Page(page.size(), isWritten(page, written)))
+                                .whenComplete((page, error) -> turn.release()))
+                        .thenComposeAsync(page -> read(shard, from + page.records(), page.written()), access.loop);
             }
             if (written || shard + 1 == state.shards().size()) {
                 return completedFuture(!written && result.complete(Done.DONE));
@@ -120,7 +131,7 @@ final class EarlierWrites {
             for (LogRecord record : page) {
                 Write write = record.write();
                 if (write.index().equals(index)) {
-                    written = write.op() != Op.DROP && (written || matters.test(record));
+                    written = write.op() == Op.DROP ? written && Drops.mayBeRepeated(write) : written || matters.test(record);
                 }
             }
             return written;

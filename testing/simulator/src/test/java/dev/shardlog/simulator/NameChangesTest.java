@@ -1,5 +1,7 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.documents.writes.Drops;
+import dev.shardlog.protocol.ProducerId;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -227,6 +229,60 @@ class NameChangesTest {
 
         assertThat(world.await(declared).status()).isEqualTo(400);
         assertThat(count(index)).isOne();
+    }
+
+    @Test
+    void norOneThatARepeatedDropFollows() {
+        http.await("PUT /sale", "");
+        http.await("DELETE /sale", "");
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
+        world.await(producer.append(List.of(Write.upsert("sale", "a", "{\"code\":\"A-1\"}"))));
+        SimNode finisher = world.start("finisher");
+        world.await(clients.router(finisher).appendNumbered(ProducerId.issue(finisher), 1, Drops.again("sale", 0, 4), Duration.ofSeconds(2)));
+        CompletableFuture<Http.Answer> created = send(GATEWAY, "PUT /sale");
+        world.runFor(Duration.ofSeconds(3));
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).resume());
+
+        assertThat(world.await(created).status()).isEqualTo(400);
+        assertThat(count("sale")).isOne();
+    }
+
+    @Test
+    void manyDeclarationsReadTheLogInTurn() {
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
+        world.await(write("blue", WRITES));
+        List<CompletableFuture<Http.Answer>> created = IntStream.range(0, 20).mapToObj(n -> send(GATEWAY, "PUT /new-" + n)).toList();
+
+        assertThat(created).allSatisfy(answer -> assertThat(world.await(answer).status()).isEqualTo(200));
+    }
+
+    /** The second writer and its gateway miss the swap. */
+    @Test
+    void aWriteDoesNotGoToTheOldIndexAfterAnEarlierOneHasReachedTheNew() {
+        http.await("PUT /green", "");
+        world.runFor(MOMENT);
+        String id = IntStream.range(0, 1000)
+                .mapToObj(Integer::toString)
+                .filter(each -> ownerOf("blue", each).equals("writer-2") && ownerOf("green", each).equals(GATEWAY))
+                .findFirst()
+                .orElseThrow();
+        Wires.Rule deaf = holdMetadataFrom("writer-2");
+        http.sendTo(GATEWAY, "POST /_aliases", """
+                {"actions":[{"add":{"index":"green","alias":"shop"}},{"remove_index":{"index":"blue"}}]}""", null, swapped -> {});
+        awaitClearing("blue");
+        world.runFor(Duration.ofMillis(20));
+        CompletableFuture<Http.Answer> second = new CompletableFuture<>();
+        http.sendTo(GATEWAY, "PUT /shop/_doc/" + id, "{\"price\":2}", null, first ->
+                http.sendTo("writer-2", "PUT /shop/_doc/" + id, "{\"price\":3}", null, second::complete));
+        world.runFor(Duration.ofMillis(200));
+        deaf.lift();
+
+        assertThat(world.await(second).isOk()).isTrue();
+        assertThat(http.await("GET /shop/_source/" + id, "").path("price").intValue()).isEqualTo(3);
+    }
+
+    private String ownerOf(String index, String id) {
+        return cluster.state().shard(Write.shardOf(index, id, 4)).owner();
     }
 
     @Test

@@ -57,8 +57,12 @@ class UnheardDeletionTest {
     }
 
     private void deleteInVain() {
+        askInVain("DELETE /shop", "");
+    }
+
+    private void askInVain(String route, String body) {
         CompletableFuture<Http.Answer> deleted = new CompletableFuture<>();
-        http.sendTo("indexer-1", "DELETE /shop", "", null, deleted::complete);
+        http.sendTo("indexer-1", route, body, null, deleted::complete);
         world.runFor(Duration.ofSeconds(12));
         assertThat(world.await(deleted).isOk()).isFalse();
         assertThat(Names.isClearing(cluster.state(), "shop")).isTrue();
@@ -110,6 +114,19 @@ class UnheardDeletionTest {
         CompletableFuture<List<Ack>> acks = others.thenCompose(done -> write("shop"));
         world.runFor(Duration.ofSeconds(3));
         assertThat(others).isCompleted();
+        cut.lift();
+
+        assertKept(acks);
+    }
+
+    @Test
+    void soItDoesWhenASwapDeletesTheIndex() {
+        http.await("PUT /next", "");
+        Wires.Rule cut = cutWriterFrom("metadata");
+        askInVain("POST /_aliases", """
+                {"actions":[{"add":{"index":"next","alias":"shop"}},{"remove_index":{"index":"shop"}}]}""");
+        CompletableFuture<List<Ack>> acks = write("shop");
+        world.runFor(Duration.ofSeconds(3));
         cut.lift();
 
         assertKept(acks);
