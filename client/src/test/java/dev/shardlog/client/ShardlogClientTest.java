@@ -1,7 +1,5 @@
 package dev.shardlog.client;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +18,8 @@ import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No future that a caller holds stays open for ever. */
 class ShardlogClientTest {
@@ -73,8 +73,8 @@ class ShardlogClientTest {
         CompletableFuture<List<Ack>> acks = new Producer(app, router, ProducerOptions.DEFAULT)
                 .append(WRITES, (write, ack) -> {
                     if (error) {
- throw new AssertionError("a check of the caller's");
-}
+                        throw new AssertionError("a check of the caller's");
+                    }
                     throw new IllegalStateException("a bug of the caller's");
                 });
         assertThat(world.await(acks)).containsExactly(new Ack(0, 7, 9));

@@ -130,7 +130,10 @@ final class DropFinisher {
         return log.append(dropper, Drops.of(name, generation, shards), deadlineNs())
                 .exceptionallyCompose(error -> Failure.of(error).isTransient()
                         ? failedFuture(error)
-                        : log.append(ProducerId.issue(access.loop, access.metadata.nowMicros()), Drops.again(name, generation, shards), deadlineNs()));
+                        : log.append(
+                                ProducerId.issue(access.loop, access.metadata.nowMicros()),
+                                Drops.again(name, generation, shards),
+                                deadlineNs()));
     }
 
     /** The mapping outlives every idempotency key, so that a replica which replays a write finds the same outcome. */

@@ -1,19 +1,19 @@
 package dev.shardlog.query;
 
-import dev.shardlog.documents.writes.Drops;
-import dev.shardlog.runtime.MemoryQueue;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.writes.DocumentWalker;
+import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -114,8 +114,10 @@ final class EarlierWrites {
                 return completedFuture(false);
             }
             if (from < Access.tailIn(tails, shard)) {
-                return reads.take(1).thenCompose(turn -> Done.now()
-                                .thenCompose(ready -> result.isDone() ? completedFuture(List.<LogRecord>of()) : log.read(shard, from))
+                return reads.take(1)
+                        .thenCompose(turn -> Done.now()
+                                .thenCompose(ready ->
+                                        result.isDone() ? completedFuture(List.<LogRecord>of()) : log.read(shard, from))
                                 .thenApply(page -> new Page(page.size(), isWritten(page, written)))
                                 .whenComplete((page, error) -> turn.release()))
                         .thenComposeAsync(page -> read(shard, from + page.records(), page.written()), access.loop);
@@ -131,7 +133,9 @@ final class EarlierWrites {
             for (LogRecord record : page) {
                 Write write = record.write();
                 if (write.index().equals(index)) {
-                    written = write.op() == Op.DROP ? written && Drops.mayBeRepeated(write) : written || matters.test(record);
+                    written = write.op() == Op.DROP
+                            ? written && Drops.mayBeRepeated(write)
+                            : written || matters.test(record);
                 }
             }
             return written;

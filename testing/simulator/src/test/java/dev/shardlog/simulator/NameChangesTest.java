@@ -1,7 +1,5 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.documents.writes.Drops;
-import dev.shardlog.protocol.ProducerId;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,10 +10,12 @@ import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.mapping.Reservations;
+import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.testkit.SimNode;
@@ -238,7 +238,8 @@ class NameChangesTest {
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
         world.await(producer.append(List.of(Write.upsert("sale", "a", "{\"code\":\"A-1\"}"))));
         SimNode finisher = world.start("finisher");
-        world.await(clients.router(finisher).appendNumbered(ProducerId.issue(finisher), 1, Drops.again("sale", 0, 4), Duration.ofSeconds(2)));
+        world.await(clients.router(finisher)
+                .appendNumbered(ProducerId.issue(finisher), 1, Drops.again("sale", 0, 4), Duration.ofSeconds(2)));
         CompletableFuture<Http.Answer> created = send(GATEWAY, "PUT /sale");
         world.runFor(Duration.ofSeconds(3));
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).resume());
@@ -251,9 +252,12 @@ class NameChangesTest {
     void manyDeclarationsReadTheLogInTurn() {
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
         world.await(write("blue", WRITES));
-        List<CompletableFuture<Http.Answer>> created = IntStream.range(0, 20).mapToObj(n -> send(GATEWAY, "PUT /new-" + n)).toList();
+        List<CompletableFuture<Http.Answer>> created = IntStream.range(0, 20)
+                .mapToObj(n -> send(GATEWAY, "PUT /new-" + n))
+                .toList();
 
-        assertThat(created).allSatisfy(answer -> assertThat(world.await(answer).status()).isEqualTo(200));
+        assertThat(created)
+                .allSatisfy(answer -> assertThat(world.await(answer).status()).isEqualTo(200));
     }
 
     /** The second writer and its gateway miss the swap. */
@@ -263,7 +267,8 @@ class NameChangesTest {
         world.runFor(MOMENT);
         String id = IntStream.range(0, 1000)
                 .mapToObj(Integer::toString)
-                .filter(each -> ownerOf("blue", each).equals("writer-2") && ownerOf("green", each).equals(GATEWAY))
+                .filter(each -> ownerOf("blue", each).equals("writer-2")
+                        && ownerOf("green", each).equals(GATEWAY))
                 .findFirst()
                 .orElseThrow();
         Wires.Rule deaf = holdMetadataFrom("writer-2");
@@ -272,13 +277,18 @@ class NameChangesTest {
         awaitClearing("blue");
         world.runFor(Duration.ofMillis(20));
         CompletableFuture<Http.Answer> second = new CompletableFuture<>();
-        http.sendTo(GATEWAY, "PUT /shop/_doc/" + id, "{\"price\":2}", null, first ->
-                http.sendTo("writer-2", "PUT /shop/_doc/" + id, "{\"price\":3}", null, second::complete));
+        http.sendTo(
+                GATEWAY,
+                "PUT /shop/_doc/" + id,
+                "{\"price\":2}",
+                null,
+                first -> http.sendTo("writer-2", "PUT /shop/_doc/" + id, "{\"price\":3}", null, second::complete));
         world.runFor(Duration.ofMillis(200));
         deaf.lift();
 
         assertThat(world.await(second).isOk()).isTrue();
-        assertThat(http.await("GET /shop/_source/" + id, "").path("price").intValue()).isEqualTo(3);
+        assertThat(http.await("GET /shop/_source/" + id, "").path("price").intValue())
+                .isEqualTo(3);
     }
 
     private String ownerOf(String index, String id) {
