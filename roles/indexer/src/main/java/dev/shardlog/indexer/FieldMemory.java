@@ -1,6 +1,7 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.Width;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,7 +16,7 @@ final class FieldMemory {
 
     private static final long BYTES_WHILE_WRITTEN = 3_000;
 
-    /** A batch that takes of the spare room leaves so many times as much, so a narrower one always fits after it. */
+    /** A batch that takes of the spare room leaves so many times as much, so a narrower one fits after it. */
     private static final long NARROWER = 8;
 
     private final long mergeBytes;
@@ -68,18 +69,24 @@ final class FieldMemory {
         return shares.stream().allMatch(share -> share.reservedBytes == 0 && share.store.isCompact());
     }
 
-    /** The fields of the widest batch that fits. However wide, it fits a node that has few. */
-    long room() {
+    /**
+     * The widest batch that fits. However wide, it fits a node that has few. Half of the spare room is only for narrow indexes,
+     * since many small batches of a wide one would use it all up.
+     *
+     * @param searchable whether none of its indexes is set aside
+     */
+    Width room(boolean searchable) {
         long taken = bytesInSegments()
                 + shares.stream().mapToLong(share -> share.reservedBytes).sum();
         if (taken <= segmentBytes / 4) {
-            return Long.MAX_VALUE;
+            return new Width(Long.MAX_VALUE, 0);
         }
         long free = segmentBytes - taken;
         // A batch may borrow the room of merges that have nothing to do, until it is a segment.
         long usual = free / (isSettled() ? BYTES_IN_SEGMENT : BYTES_WHILE_WRITTEN);
-        long narrow = (free + mergeBytes / 4) / (NARROWER * BYTES_WHILE_WRITTEN);
-        return Math.max(0, Math.max(usual, narrow));
+        long spare = mergeBytes / 4;
+        long small = searchable ? (free + spare / 2) / (NARROWER * BYTES_WHILE_WRITTEN) : 0;
+        return new Width(Math.max(0, Math.max(usual, small)), (free + spare) / (NARROWER * BYTES_WHILE_WRITTEN));
     }
 
     Share shareOf(IndexStore store) {
@@ -100,12 +107,13 @@ final class FieldMemory {
         }
 
         /** Takes room for a batch until {@link #release}, if there is any. */
-        boolean reserve(long fields) {
+        boolean reserve(Refresh refresh) {
+            long fields = refresh.width().inBatch();
             long bytes = fields * BYTES_WHILE_WRITTEN;
             // Only a much narrower batch overtakes one that has waited longer.
             boolean inTurn =
                     shares.stream().noneMatch(other -> other.refusals > refusals + 1 && other.wantedBytes <= 2 * bytes);
-            boolean fits = fields == 0 || (inTurn && fields <= room());
+            boolean fits = fields == 0 || (inTurn && refresh.width().fits(room(!refresh.hasAny(store.setAside()))));
             wantedBytes = bytes;
             reservedBytes = fits ? bytes : 0;
             refusals = fits ? 0 : refusals + 1;

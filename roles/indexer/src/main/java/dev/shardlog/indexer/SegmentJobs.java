@@ -2,6 +2,7 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
+import dev.shardlog.index.store.Width;
 import dev.shardlog.indexer.segments.Duties;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
@@ -11,12 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -57,30 +53,6 @@ final class SegmentJobs {
             return IntStream.range(0, count)
                     .mapToObj(n -> loop.worker(name + "-" + n))
                     .toList();
-        }
-    }
-
-    /** @param more whether documents were left for the next */
-    private record Refresh(List<SegmentJob> jobs, boolean more) {
-        long fields() {
-            return jobs.stream().mapToLong(SegmentJob::fields).sum();
-        }
-
-        /** Sets aside the widest of some indexes, until it has at most so many fields. */
-        Refresh narrowedTo(long mostFields, Predicate<String> may) {
-            Map<String, Long> widths = new TreeMap<>();
-            jobs.forEach(job -> job.fieldsByIndex().forEach((index, width) -> widths.merge(index, width, Long::sum)));
-            List<Map.Entry<String, Long>> widestFirst = widths.entrySet().stream()
-                    .filter(index -> may.test(index.getKey()))
-                    .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-                    .toList();
-            Set<String> aside = new HashSet<>();
-            long left = fields();
-            for (int i = 0; i < widestFirst.size() && left > mostFields; i++) {
-                aside.add(widestFirst.get(i).getKey());
-                left -= widestFirst.get(i).getValue();
-            }
-            return new Refresh(jobs.stream().map(job -> job.without(aside)).toList(), more);
         }
     }
 
@@ -220,7 +192,7 @@ final class SegmentJobs {
         refreshing = true;
         triedAsideNs = around.loop().nowNs();
         boolean going = bringingBack;
-        long room = around.fields().room();
+        Width room = around.fields().room(false);
         replica.onApplyLane(() -> applier.whole(() -> dueBack(room, going)), found -> {
             bringingBack = found.more();
             if (found.jobs().isEmpty()) {
@@ -233,7 +205,7 @@ final class SegmentJobs {
     }
 
     /** On the apply lane. There is no job while the last one's segment is being installed. */
-    private Refresh dueBack(long room, boolean going) throws IOException {
+    private Refresh dueBack(Width room, boolean going) throws IOException {
         SegmentJob job = store.bringBack(room);
         return new Refresh(Stream.ofNullable(job).toList(), job != null || (going && store.installing() > 0));
     }
@@ -242,14 +214,10 @@ final class SegmentJobs {
         if (closed) {
             return;
         }
-        long room = around.fields().room();
-        // An index that cannot be searched anyway is worth no wait.
         boolean patient =
                 fields.refusals() < PATIENT_REFUSALS && !around.fields().isSettled();
-        Refresh narrowed = refresh.fields() <= room
-                ? refresh
-                : refresh.narrowedTo(room, index -> !patient || store.setAside().contains(index));
-        if (fields.reserve(narrowed.fields())) {
+        Refresh narrowed = refresh.narrowed(around.fields(), store.setAside(), patient);
+        if (fields.reserve(narrowed)) {
             memory.awaitTurn(narrowed.jobs(), () -> build(narrowed));
         } else {
             around.loop().schedule(ROOM_RETRY, () -> start(refresh));

@@ -109,6 +109,32 @@ class FieldMemoryTest {
     }
 
     @Test
+    void sparseIndexesThatDoNotFitLeaveRoomForANarrowOne() {
+        Rig rig = start(1, 2 * LITTLE_BYTES);
+        rig.appendAll(writes(0, 1, "a", 11));
+        rig.appendAll(writes(1, 2, "a", 2000));
+        rig.refresh("t-1");
+        for (int index = 2; index <= 6; index++) {
+            String seller = "t-" + index;
+            rig.appendAll(IntStream.range(0, 300)
+                    .mapToObj(n -> Write.upsert(seller, "id-" + n, "{\"a" + n + "\":1.5}"))
+                    .toList());
+            rig.appendAll(IntStream.range(0, 200)
+                    .mapToObj(n -> Write.upsert(seller, "word-" + n, "{\"w" + n + "\":\"x\"}"))
+                    .toList());
+            rig.world.runFor(Duration.ofSeconds(8));
+        }
+        rig.world.runFor(Duration.ofSeconds(20));
+        assertThat(note(rig).problems()).singleElement().asString().contains("waits for memory");
+
+        for (int n = 1; n <= 10; n++) {
+            rig.appendAll(writes(0, 1, "new-" + n, 11));
+            rig.refresh("t-0");
+            assertThat(rig.count("t-0", OAK)).isEqualTo(1 + n);
+        }
+    }
+
+    @Test
     void aFollowerTakesNoMoreFieldsThanItsOwnHeapHolds() {
         Rig rig = new Rig(1, 1, 2);
         rig.tuning = tuning(1 << 30);

@@ -55,6 +55,7 @@ final class BatchCost {
     private final long mostHeapBytes;
     private final Map<String, Shape> byIndex = new HashMap<>();
     private long fields;
+    private long mappedFields;
     private long heapBytes;
 
     /** A field costs as much to write for one document as for many, so batches are as wide as the heap allows. One usual index never fills one. */
@@ -71,16 +72,25 @@ final class BatchCost {
         return (long) row.bytes().length + row.textBytes();
     }
 
-    /** By how many {@link #add} would raise {@link #fields}. */
-    long moreFields(Mapping mapping, Row row) {
+    static long fieldsOf(Mapping mapping) {
+        return new Shape(mapping).fieldsLeft;
+    }
+
+    /** What {@link #add} would make it. */
+    Width widthWith(Mapping mapping, Row row) {
         Shape shape = shapeOf(mapping);
+        return new Width(fields + moreFields(shape, row), mappedFields + (shape.fields == 0 ? shape.fieldsLeft : 0));
+    }
+
+    private static long moreFields(Shape shape, Row row) {
         return Math.min(sourceBytesOf(row) * shape.ways / LEAST_SOURCE_BYTES, shape.fieldsLeft);
     }
 
     void add(Mapping mapping, Row row) {
         Shape shape = shapeOf(mapping);
         long sourceBytes = sourceBytesOf(row);
-        long more = moreFields(mapping, row);
+        long more = moreFields(shape, row);
+        mappedFields += shape.fields == 0 ? shape.fieldsLeft : 0;
         shape.fieldsLeft -= more;
         shape.fields += more;
         fields += more;
@@ -92,13 +102,13 @@ final class BatchCost {
         return fields >= mostFields || heapBytes >= mostHeapBytes;
     }
 
-    long fields() {
-        return fields;
-    }
-
     SegmentJob job(IOFunction<Set<String>, StoredSegment> buildWithout) {
-        Map<String, Long> fieldsByIndex = new HashMap<>();
-        byIndex.forEach((index, shape) -> fieldsByIndex.put(index, shape.fields));
+        Map<String, Width> fieldsByIndex = new HashMap<>();
+        byIndex.forEach((index, shape) -> {
+            if (shape.fields > 0) {
+                fieldsByIndex.put(index, new Width(shape.fields, shape.fields + shape.fieldsLeft));
+            }
+        });
         return new SegmentJob(fields, heapBytes, fieldsByIndex, buildWithout);
     }
 }

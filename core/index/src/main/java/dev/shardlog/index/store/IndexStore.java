@@ -428,9 +428,9 @@ public final class IndexStore {
         return setAside;
     }
 
-    /** Indexes some of those documents with their fields. Null if none would do with so many. */
-    public @Nullable SegmentJob bringBack(long mostFields) throws IOException {
-        return planner.isCrowded() ? null : planner.bringBack(mostFields, batchBytes(), byShard(searchable));
+    /** Indexes some of those documents with their fields. Null if none fits. */
+    public @Nullable SegmentJob bringBack(Width room) throws IOException {
+        return planner.isCrowded() ? null : planner.bringBack(room, batchBytes(), byShard(searchable));
     }
 
     private @Nullable SegmentJob relief() throws IOException {

@@ -21,7 +21,7 @@ import org.apache.lucene.util.IOSupplier;
 public record SegmentJob(
         long fields,
         long heapBytes,
-        Map<String, Long> fieldsByIndex,
+        Map<String, Width> fieldsByIndex,
         IOFunction<Set<String>, StoredSegment> buildWithout) {
     /** Gives the caller one reference to the segment. */
     public IOSupplier<StoredSegment> build() {
@@ -30,10 +30,11 @@ public record SegmentJob(
 
     /** The same, with the documents of these indexes {@linkplain Schema#SET_ASIDE set aside}. */
     public SegmentJob without(Set<String> indexes) {
-        Map<String, Long> kept = new HashMap<>(fieldsByIndex);
+        Map<String, Width> kept = new HashMap<>(fieldsByIndex);
         kept.keySet().removeAll(indexes);
         long freed = indexes.stream()
-                .mapToLong(index -> fieldsByIndex.getOrDefault(index, 0L))
+                .mapToLong(
+                        index -> fieldsByIndex.getOrDefault(index, Width.NONE).inBatch())
                 .sum();
         return new SegmentJob(fields - freed, heapBytes, kept, more -> {
             Set<String> all = new HashSet<>(indexes);

@@ -189,31 +189,52 @@ final class SegmentPlanner {
         return indexAgain(id, fullest, chosen, cost, searchable);
     }
 
-    /** Indexes some of one segment's documents that are set aside, with at most so many fields. Null if none fits, or such a job runs. */
+    /** Indexes some of one segment's documents that are set aside, the narrowest indexes first. Null if none fits, or such a job runs. */
     @Nullable
-    SegmentJob bringBack(long roomForFields, long mostHeapBytes, Map<Integer, Long> searchable) throws IOException {
-        for (TableSegment segment : bringingBack == null ? shown.segments() : List.<TableSegment>of()) {
-            BatchCost cost = new BatchCost(mostFields, mostHeapBytes);
-            List<Again> chosen = new ArrayList<>();
-            for (String scope : shown.setAside()) {
-                Mapping mapping = table.mappingOf(scope);
-                DocIdSetIterator docs = segment.stored.setAsideOf(scope);
-                for (int doc = docs.nextDoc(); doc != NO_MORE_DOCS && !cost.isFull(); doc = docs.nextDoc()) {
-                    if (segment.live.get(doc)) {
-                        Row row = segment.rowOf(doc);
-                        if (mapping != null && cost.fields() + cost.moreFields(mapping, row) > roomForFields) {
-                            break;
-                        }
-                        chosen.add(new Again(doc, row, mappingOf(row, cost), false));
-                    }
+    SegmentJob bringBack(Width room, long mostHeapBytes, Map<Integer, Long> searchable) throws IOException {
+        if (bringingBack != null) {
+            return null;
+        }
+        Map<String, Long> widths = new HashMap<>();
+        for (String scope : shown.setAside()) {
+            Mapping mapping = table.mappingOf(scope);
+            widths.put(scope, mapping == null ? 0 : BatchCost.fieldsOf(mapping));
+        }
+        List<String> scopes = shown.setAside().stream()
+                .sorted(Comparator.comparing(scope -> widths.getOrDefault(scope, 0L)))
+                .toList();
+        BatchCost cost = new BatchCost(mostFields, mostHeapBytes);
+        List<Again> chosen = new ArrayList<>();
+        TableSegment from = null;
+        for (String scope : scopes) {
+            for (TableSegment segment : from == null ? shown.segments() : List.of(from)) {
+                chooseSetAside(segment, scope, room, cost, chosen);
+                if (!chosen.isEmpty()) {
+                    from = segment;
+                    break;
                 }
             }
-            if (!chosen.isEmpty()) {
-                bringingBack = files.newId();
-                return indexAgain(bringingBack, segment, chosen, cost, searchable);
+        }
+        if (from == null) {
+            return null;
+        }
+        bringingBack = files.newId();
+        return indexAgain(bringingBack, from, chosen, cost, searchable);
+    }
+
+    private void chooseSetAside(TableSegment segment, String scope, Width room, BatchCost cost, List<Again> chosen)
+            throws IOException {
+        Mapping mapping = table.mappingOf(scope);
+        DocIdSetIterator docs = segment.stored.setAsideOf(scope);
+        for (int doc = docs.nextDoc(); doc != NO_MORE_DOCS && !cost.isFull(); doc = docs.nextDoc()) {
+            if (segment.live.get(doc)) {
+                Row row = segment.rowOf(doc);
+                if (mapping != null && !cost.widthWith(mapping, row).fits(room)) {
+                    return;
+                }
+                chosen.add(new Again(doc, row, mappingOf(row, cost), false));
             }
         }
-        return null;
     }
 
     private SegmentJob indexAgain(
