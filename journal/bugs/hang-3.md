@@ -16,4 +16,8 @@
 
 **Cost.** While a backend is dead or its bucket cannot be read, its shards are not balanced, and `remove` of their writer waits. Stopping that writer moves them regardless.
 
-**Left.** A backend that dies just before a move is not yet known to be dead: for about half a second, or up to 15 s for an outside bucket that nobody writes to.
+**Left.** A backend that dies within about half a second before a move, or during it, still closes the shards that move, as it would after any takeover.
+
+**Two more inputs.** A tester (a model) removed a writer 3 s after an outside bucket had died, and its idle shards closed: a service reports that only after up to 15 s. A planned move now needs a service
+that has read the bucket within 0.6 s (`BucketTries`), which costs it a round trip. And, by reading, a leaving writer got no dead writer's shards although no other ran; it now does.
+The tests are `AvailabilityTest.idleShardsStayWithTheirWriterJustAfterTheBucketHasDied` and `aWriterThatIsLeavingTakesOverWhenNoOtherRuns`.

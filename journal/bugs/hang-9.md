@@ -6,7 +6,7 @@
 
 **Cause.** `Intake.hasRoom` let a shard that held nothing take an entry of any size, so the shares did not hold. `TailCache.read` walked back from the newest batch for each reader.
 
-**Fix.** A share counts the entry's size (`WriteBudget`). An entry that is larger than its shard's share borrows from a part that each backend has to itself, so large writes to healthy shards pass too.
+**Fix.** A share counts the entry's size (`WriteBudget`). An entry that is larger than its shard's share borrows from a part that the servers which it writes to have to themselves, so large writes to healthy shards pass too.
 The cache keeps a signpost for every 64 batches of a shard, and a read starts from one.
 
 **Rejected.** Telling stuck shards by their age: when a backend has just died, none is old yet.
@@ -15,4 +15,4 @@ The cache keeps a signpost for every 64 batches of a shard, and a read starts fr
 
 **Cost.** The even shares are 36 MiB and not 48. Speed was not measured.
 
-**Left.** Stuck shards can use up their own backend's part, so a healthy shard of the same backend then takes only writes that fit its share.
+**Left.** Three sets of servers of one backend can have such loans at once. If three are stuck, which takes an outage of the metadata too, its other shards take only writes that fit their shares.

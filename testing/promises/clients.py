@@ -236,7 +236,7 @@ class Clients:
             return False
         order = {"to": to, "if_version": plans["body"]["order_version"], "force": True, **options}
         result = self.api.attempt("POST", "/_log/switch", order, timeout=8)
-        self.history.add("switch", order=order, **brief(result))
+        self.history.add("switch", order=order, **brief(result, version=result["body"].get("order_version")))
         return result["status"] == 202
 
     def rejections(self, index=None, limit=1000):

@@ -65,7 +65,8 @@ def check_chains(run):
             )
     stored = {}
     for switch in run.events["switch"]:
-        if switch["status"] == 202:
+        # An order that is the same as an unfinished one is answered with that one's version, and is not stored.
+        if switch["status"] == 202 and switch.get("version") != switch["order"]["if_version"]:
             run.counts["switch orders"] += 1
             first = stored.setdefault(switch["order"]["if_version"], switch["order"])
             run.require(

@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
+import dev.shardlog.runtime.TryBucket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,7 @@ public final class CheckedBucket implements Bucket {
                                 .thenApply(found ->
                                         new BucketSharers.Sighting(found.isPresent(), standing == Standing.PROVED))
                         : failedFuture(unusable(fault)));
+        network.serve(TryBucket.class, asked -> ifProved(this::requireLabel));
         this.listedAtNs = loop.nowNs();
         this.look = verifyLabel();
         finishRound();

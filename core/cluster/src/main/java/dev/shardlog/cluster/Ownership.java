@@ -1,6 +1,7 @@
 package dev.shardlog.cluster;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,17 +17,16 @@ final class Ownership {
 
     /**
      * Spreads the shards that have no running owner over the running writers with the fewest. One that is leaving keeps its shards
-     * until the metadata leader has found a writer that could take each over.
+     * until the metadata leader has found a writer that could take each over, and gets more only while no other runs.
      */
     static void adoptOrphans(Draft draft) {
+        List<String> running = draft.members().values().stream()
+                .filter(member -> member.role() == Role.WRITER && member.up())
+                .map(Member::name)
+                .toList();
+        List<String> staying = running.stream().filter(draft.settings.expected()::containsKey).toList();
         NavigableMap<String, Integer> counts = new TreeMap<>();
-        for (Member member : draft.members().values()) {
-            if (member.role() == Role.WRITER
-                    && member.up()
-                    && draft.settings.expected().containsKey(member.name())) {
-                counts.put(member.name(), 0);
-            }
-        }
+        (staying.isEmpty() && !draft.replaysOldLog() ? running : staying).forEach(name -> counts.put(name, 0));
         if (counts.isEmpty()) {
             return;
         }

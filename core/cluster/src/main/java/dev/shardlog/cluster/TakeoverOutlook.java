@@ -5,14 +5,16 @@ import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.runtime.Condition;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Whether a writer could take a shard over now. A takeover needs the open segment's servers, which only the present owner can
  * do without. So a shard that has a working owner is moved only with a good outlook.
  *
  * @param conditions what each node has last said
+ * @param readsBucket {@link BucketTries#hasJustPassed}
  */
-public record TakeoverOutlook(ClusterState state, Function<String, Condition> conditions) {
+public record TakeoverOutlook(ClusterState state, Function<String, Condition> conditions, Predicate<Member> readsBucket) {
     public boolean isGood(Shard shard, String heir) {
         List<String> missed = conditions.apply(heir).missed();
         return hasMemory(heir) && shard.chain().unended().stream().allMatch(segment -> canSeal(segment, missed));
@@ -52,6 +54,6 @@ public record TakeoverOutlook(ClusterState state, Function<String, Condition> co
 
     private boolean hasBucket(Member service) {
         Condition said = conditions.apply(service.name());
-        return said.ready() && !said.figures().containsKey(Condition.BUCKET_UNREADABLE);
+        return said.ready() && !said.figures().containsKey(Condition.BUCKET_UNREADABLE) && readsBucket.test(service);
     }
 }

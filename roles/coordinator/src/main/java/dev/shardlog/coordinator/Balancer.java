@@ -2,6 +2,7 @@ package dev.shardlog.coordinator;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
@@ -61,7 +62,7 @@ final class Balancer {
     }
 
     /** Only writers that the metadata leader has marked as {@link Condition#FIT} take part. */
-    static Optional<Command> plan(ClusterState state, Map<String, Condition> conditions) {
+    static Optional<Command> plan(ClusterState state, Map<String, Condition> conditions, Predicate<Member> readsBucket) {
         List<MemberCommand.Assign.Move> moves = moves(
                 state,
                 writer -> conditions
@@ -69,7 +70,7 @@ final class Balancer {
                                 .figures()
                                 .getOrDefault(Condition.FIT, 0L)
                         == 1,
-                new TakeoverOutlook(state, node -> conditions.getOrDefault(node, Condition.STARTING))::isGood);
+                new TakeoverOutlook(state, node -> conditions.getOrDefault(node, Condition.STARTING), readsBucket)::isGood);
         List<MemberCommand.Assign.Move> due = paced(state, moves);
         return due.isEmpty() ? Optional.empty() : Optional.of(new MemberCommand.Assign(due));
     }

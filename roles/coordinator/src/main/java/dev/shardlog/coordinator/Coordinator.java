@@ -2,6 +2,7 @@ package dev.shardlog.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.cluster.BucketTries;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
@@ -9,6 +10,7 @@ import dev.shardlog.loglet.Backend;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +57,7 @@ public final class Coordinator {
     /** @param tails {@code LogReader::tails} */
     public Coordinator(
             Loop loop,
+            Network network,
             Metadata metadata,
             Presence presence,
             Function<String, Backend> backends,
@@ -67,7 +70,7 @@ public final class Coordinator {
         startTrimming();
         arrange();
         startWeighing(tails);
-        startPlacing(presence, new Drainer(loop, presence.name(), metadata, backends));
+        startPlacing(presence, new BucketTries(loop, network), new Drainer(loop, presence.name(), metadata, backends));
     }
 
     private void startSwitching() {
@@ -98,8 +101,8 @@ public final class Coordinator {
     }
 
     /** Moves owners and history to where they belong, and reports what is still on its way. */
-    private void startPlacing(Presence presence, Drainer drainer) {
-        Duty balancing = new Duty(state -> Balancer.plan(state, conditions));
+    private void startPlacing(Presence presence, BucketTries buckets, Drainer drainer) {
+        Duty balancing = new Duty(state -> Balancer.plan(state, conditions, buckets::hasJustPassed));
         Duty endingDrains = new Duty(Drainer::finish);
         Duty departures = new Duty(Departures::plan);
         loop.every(TICK, () -> {

@@ -1,5 +1,6 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.BucketTries;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
@@ -42,6 +43,7 @@ final class Fitness {
     private final Feed feed;
     private final Heartbeats heartbeats;
     private final Dials dials;
+    private final BucketTries buckets;
     /** A writer that has had a fault gets shards again only after a probation, or they would bounce. */
     private final PeerHealth<String> health;
 
@@ -64,6 +66,7 @@ final class Fitness {
         this.feed = feed;
         this.heartbeats = heartbeats;
         this.dials = new Dials(loop, network);
+        this.buckets = new BucketTries(loop, network);
         this.health = new PeerHealth<>(
                 loop,
                 new PeerHealth.Policy(
@@ -174,7 +177,7 @@ final class Fitness {
             Member node = state.members().get(name);
             Condition said = node == null ? null : heartbeats.of(node).condition();
             return said == null ? Condition.STARTING : said;
-        });
+        }, buckets::hasJustPassed);
     }
 
     private boolean isStuck(Shard shard) {

@@ -1,18 +1,26 @@
 package dev.shardlog.writer;
 
+import dev.shardlog.log.Destination;
 import dev.shardlog.log.ShardLog;
+import dev.shardlog.loglet.Placement;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Bounds what a writer's shards hold that is not yet durable, so that stuck shards starve no others. Half of the memory goes to
  * whoever asks first. Then each shard has an even share of three eighths. An entry that is too large for its shard's share
- * borrows from a sixteenth that each backend has to itself, as do the shards that are being taken over.
+ * borrows from a 32nd that each place has to itself: the servers that shards write to, or the takeovers. Three places of each
+ * backend can have loans at once, so one that is stuck takes nothing from the others.
  */
 final class WriteBudget {
+    private static final int LOAN_PARTS = 32;
+    private static final int PLACES_WITH_LOANS = 3;
+    private static final Destination TAKEOVERS = new Destination("", new Placement(List.of()));
+
     private final OwnedShards shards;
     private final long limitBytes;
-    private final Map<String, Long> borrowedBytes = new HashMap<>();
+    private final Map<Destination, Long> borrowedBytes = new HashMap<>();
 
     /** At least what the shards hold. Recounting them for every request would cost more than it is worth. */
     private long heldBytesAtMost;
@@ -30,7 +38,7 @@ final class WriteBudget {
             for (OwnedShard shard : shards.all()) {
                 if (shard.heldBytes() < shareBytes()) {
                     shard.borrowedBytes = 0;
-                } else {
+                } else if (shard.borrowedBytes > 0) {
                     borrowedBytes.merge(lenderOf(shard), shard.borrowedBytes, Long::sum);
                 }
             }
@@ -45,7 +53,7 @@ final class WriteBudget {
     }
 
     private boolean lend(OwnedShard shard, long bytes) {
-        if (shard.heldBytes() >= shareBytes() || borrowedBytes.getOrDefault(lenderOf(shard), 0L) >= limitBytes / 16) {
+        if (shard.heldBytes() >= shareBytes() || !canLend(lenderOf(shard))) {
             return false;
         }
         shard.borrowedBytes = bytes;
@@ -53,13 +61,23 @@ final class WriteBudget {
         return true;
     }
 
+    private boolean canLend(Destination place) {
+        Long lent = borrowedBytes.get(place);
+        return lent != null
+                ? lent < limitBytes / LOAN_PARTS
+                : borrowedBytes.keySet().stream()
+                                .filter(other -> other.backend().equals(place.backend()))
+                                .count()
+                        < PLACES_WITH_LOANS;
+    }
+
     private long shareBytes() {
         return limitBytes * 3 / 8 / shards.all().size();
     }
 
-    private static String lenderOf(OwnedShard shard) {
+    private static Destination lenderOf(OwnedShard shard) {
         ShardLog log = shard.writableLog();
-        return log == null ? "" : log.segment().backend();
+        return log == null ? TAKEOVERS : Destination.of(log.segment());
     }
 
     long heldBytes() {

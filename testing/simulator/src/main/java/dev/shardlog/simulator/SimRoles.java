@@ -78,7 +78,7 @@ final class SimRoles {
     }
 
     void startCoordinator() {
-        var _ = new Coordinator(node, metadata, presence, backends, reader(Duration.ZERO)::tails);
+        var _ = new Coordinator(node, network, metadata, presence, backends, reader(Duration.ZERO)::tails);
     }
 
     /**

@@ -58,6 +58,39 @@ final class AvailabilityTest {
     }
 
     @Test
+    void aWriterThatIsLeavingTakesOverWhenNoOtherRuns() {
+        Scene scene = withTwoWriters(2, BROKERS);
+        Partition.of(List.of("writer-1"), List.of("broker-1", "broker-2"), true).impose(scene.cluster);
+        scene.runMillis(1000);
+        scene.world.await(scene.clients.commit(new MemberCommand.Dismiss("writer-2")));
+        scene.cluster.node("writer-1").kill();
+
+        assertEveryShardWrites(scene, "the writer that is leaving takes the dead one's shards");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idleShardsStayWithTheirWriterJustAfterTheBucketHasDied(boolean removal) {
+        Scene scene = withTwoWriters(6, OBJECTS);
+        if (!removal) {
+            scene.cluster.add(Role.WRITER);
+        }
+        List<Integer> epochs = epochs(scene);
+        scene.cluster.bucket().refuse(call -> true);
+        if (removal) {
+            scene.world.await(scene.clients.commit(new MemberCommand.Dismiss("writer-2")));
+        }
+        scene.runMillis(5000);
+
+        assertThat(epochs(scene)).isEqualTo(epochs);
+        assertEveryShardWrites(scene, "shards fall back");
+    }
+
+    private static List<Integer> epochs(Scene scene) {
+        return scene.cluster.state().shards().stream().map(shard -> shard.chain().epoch()).toList();
+    }
+
+    @Test
     void aWriterThatFreezesJustAfterJoiningLosesItsShardsWithinASecond() {
         Scene scene = withTwoWriters(2, BROKERS);
         String owner = scene.owner(0);

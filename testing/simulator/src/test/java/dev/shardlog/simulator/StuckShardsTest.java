@@ -9,8 +9,11 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +45,26 @@ class StuckShardsTest {
         var large = writeLarge(scene, healthy);
         scene.runMillis(3000);
         assertThat(large).as("a large one").isCompleted();
+    }
+
+    /** Without the metadata, they cannot leave the dead service. */
+    @Test
+    void norDoThoseOnOneDeadServiceOfTheSameBackend() {
+        Scene scene = new Scene(1, new SimCluster.Shape(16, 1, 1, 1, 3, 2, 0, Duration.ofDays(1)), OBJECTS);
+        scene.runMillis(6000);
+        Map<Boolean, List<Integer>> onFirst = scene.clients.allShards().stream()
+                .collect(Collectors.partitioningBy(shard -> scene.open(shard).placement().names("object-log-1")));
+        onFirst.values().forEach(shards -> assertThat(shards).hasSizeGreaterThan(1));
+        scene.clients.allShards().forEach(shard -> scene.call(shard).await());
+        scene.cluster.node("metadata-1").kill();
+        scene.cluster.node("object-log-1").kill();
+        var refused = onFirst.get(true).stream().map(shard -> writeLarge(scene, shard)).toList();
+        scene.runMillis(3000);
+        assertThat(refused).allMatch(CompletableFuture::isCompletedExceptionally);
+
+        var large = writeLarge(scene, onFirst.get(false).getFirst());
+        scene.runMillis(3000);
+        assertThat(large).as("a large write to a healthy shard").isCompleted();
     }
 
     private static CompletableFuture<?> writeLarge(Scene scene, int shard) {

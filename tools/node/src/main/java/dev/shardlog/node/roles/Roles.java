@@ -44,7 +44,7 @@ public final class Roles {
         host.build(() -> {
             Backends backends = new Backends(host);
             LogReader log = new LogReader(host.loop(), host.network(), host.metadata(), backends, Duration.ZERO);
-            return new Coordinator(host.loop(), host.metadata(), host.presence(), backends, log::tails);
+            return new Coordinator(host.loop(), host.network(), host.metadata(), host.presence(), backends, log::tails);
         });
     }
 }
