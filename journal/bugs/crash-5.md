@@ -13,6 +13,9 @@
 **Looked at too.** A replay now packs and forgets as it goes. Checkpoints are as large as the tables, and all shards send theirs together at a takeover, at a fallback, and under an even load: each of these now takes turns.
 The windows of known pipelines grow too, so a writer that is over its budget takes their entries one at a time.
 
+**The first fix missed a path,** which a new tester found. Keys could take the room that was kept for a failover, and on a heap of 256 MiB half was too much beside the cache, so the heir still died.
+That room is now kept from both (`idempotencyKeysLeaveThatRoomToo`), and the budget leaves 192 MiB for the rest, down to a quarter of the heap.
+
 **Rejected.** Forgetting early would be safe and kinder to new producers, but weakens the promise of 16,384. Reading idle producers back from the log on demand would make a cut need its old backend.
 
 **Tests.** `ProducerTableTest.theTablesOfAllShardsFitInHalfOfASmallWritersHeap` and `WriterMemoryTest`. The pacing of checkpoints has no test of its own.

@@ -146,8 +146,10 @@ final class KeyTable {
         return (int) ((mixed >>> 33) % slots);
     }
 
+    /** It counts the room to grow before that is taken, since the tables of evenly loaded shards all grow at once. */
     long heapBytes() {
-        return (long) Long.BYTES * (rows.length + newest.length) + (long) PENDING_HEAP_BYTES * pending.size();
+        long capacity = Math.max(newest.length - LEAST_ROWS, (next - first) * 3 / 2);
+        return capacity * (FIELDS + 1) * Long.BYTES + (long) PENDING_HEAP_BYTES * pending.size();
     }
 
     int maxEncodedBytes() {

@@ -7,28 +7,30 @@ import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /**
  * Keeps the tables of producers and idempotency keys of all a writer's shards within one budget. Nothing is forgotten early
- * for that: what would add to them is refused retryably, and a takeover waits. In 32nds of the budget:
+ * for that: what would add to them is refused retryably, and a takeover waits. A writer that may inherit another's shards
+ * keeps half of it free. In 32nds of the budget, with that writer's figures in brackets:
  *
  * <table>
  * <caption>What stops when</caption>
- * <tr><td>producers take 27, or 13 while room is kept for another writer's shards</td><td>new producers</td></tr>
- * <tr><td>they take two more</td><td>new producers of gateways, which all stock clients share</td></tr>
- * <tr><td>all takes 30</td><td>new keys and producers. The writer is given no more shards if another has room</td></tr>
+ * <tr><td>producers take 27 (13)</td><td>new producers, but for those of gateways, which all stock clients share</td></tr>
+ * <tr><td>all takes 29 (14)</td><td>new keys</td></tr>
+ * <tr><td>30 (15)</td><td>all new producers</td></tr>
+ * <tr><td>30</td><td>planned moves to this writer</td></tr>
  * <tr><td>32</td><td>takeovers</td></tr>
  * <tr><td>34</td><td>a pipeline's entries, but for one at a time</td></tr>
  * </table>
  */
 final class TableBudget {
+    private record Limits(int producerParts, int keyParts, int newcomerParts) {}
+
     private static final int PARTS = 32;
-    private static final int PRODUCER_PARTS = 27;
-    private static final int PRODUCER_PARTS_OF_AN_HEIR = 13;
-    private static final int GATEWAY_PARTS = 2;
+    private static final Limits ALONE = new Limits(27, 29, 30);
+    private static final Limits AS_AN_HEIR = new Limits(13, 14, 15);
     private static final int FULL_PARTS = 30;
     private static final int OVERDRAWN_PARTS = 34;
 
@@ -42,7 +44,7 @@ final class TableBudget {
 
     private final OwnedShards shards;
     private final long partBytes;
-    private long producerLimitBytes;
+    private Limits limits = ALONE;
     private long producerBytes;
     private long usedBytes;
     private long checkpointRoomBytes;
@@ -50,7 +52,6 @@ final class TableBudget {
     TableBudget(OwnedShards shards, long limitBytes) {
         this.shards = shards;
         this.partBytes = limitBytes / PARTS;
-        this.producerLimitBytes = PRODUCER_PARTS * partBytes;
     }
 
     /** Call it once a tick. In between, the counts only grow. */
@@ -62,7 +63,7 @@ final class TableBudget {
         boolean mayInherit = writers.size() > 1
                 && writers.stream().allMatch(Member::up)
                 && shards.all().size() < state.shards().size();
-        producerLimitBytes = (mayInherit ? PRODUCER_PARTS_OF_AN_HEIR : PRODUCER_PARTS) * partBytes;
+        limits = mayInherit ? AS_AN_HEIR : ALONE;
         producerBytes = 0;
         usedBytes = 0;
         for (OwnedShard shard : shards.all()) {
@@ -82,10 +83,11 @@ final class TableBudget {
         boolean fits;
         if (isProducerKnown) {
             fits = entry.window() <= 1 || usedBytes < OVERDRAWN_PARTS * partBytes;
+        } else if (isKey) {
+            fits = usedBytes < limits.keyParts() * partBytes;
         } else {
             // A gateway's sequences are times.
-            long reserveBytes = entry.sequence() >= entry.producer().issuedMicros() ? GATEWAY_PARTS * partBytes : 0;
-            fits = !isFull() && (isKey || producerBytes < producerLimitBytes + reserveBytes);
+            fits = hasRoomForProducer(entry.sequence() >= entry.producer().issuedMicros());
         }
         if (!fits && entry.writesTo(index -> true)) {
             return false;
@@ -120,22 +122,20 @@ final class TableBudget {
         shard.claimedBytes = 0;
     }
 
-    private boolean isFull() {
-        return usedBytes >= FULL_PARTS * partBytes;
+    private boolean hasRoomForProducer(boolean isGateways) {
+        return usedBytes < limits.newcomerParts() * partBytes
+                && (isGateways || producerBytes < limits.producerParts() * partBytes);
     }
 
     /** Adds its figures, and returns its problems. */
     List<String> report(Map<String, Long> figures) {
         figures.put("producer_table_bytes", usedBytes);
-        List<String> problems = new ArrayList<>();
-        if (isFull()) {
+        if (usedBytes >= FULL_PARTS * partBytes) {
             figures.put(Condition.TABLES_FULL, 1L);
         }
-        if (isFull() || producerBytes >= producerLimitBytes) {
-            problems.add(
-                    "it refuses new producers" + (isFull() ? " and idempotency keys" : "")
-                            + ", since those that it remembers fill their share of its heap: add a writer, or give it a larger heap");
-        }
-        return problems;
+        return hasRoomForProducer(false)
+                ? List.of()
+                : List.of("it refuses new producers, since the producers and idempotency keys that it remembers fill"
+                        + " their share of its heap: add a writer, or give it a larger heap");
     }
 }

@@ -29,15 +29,22 @@ public record WriterTuning(
     /** With the room that a table leaves to grow. */
     private static final long KEY_HEAP_BYTES = 72;
 
+    /** The cache, the writes that are not durable yet and the rest of the node do not shrink with the heap. */
+    private static final long FIXED_HEAP_BYTES = 192 << 20;
+
     public static final WriterTuning DEFAULT = new WriterTuning(
             LogTuning.DEFAULT,
             Duration.ofNanos(500_000),
             96 << 20,
             64 << 20,
             Runtime.getRuntime().maxMemory() / 4 / KEY_HEAP_BYTES,
-            Runtime.getRuntime().maxMemory() / 2,
+            tableBytes(Runtime.getRuntime().maxMemory()),
             512 << 20,
             Duration.ofSeconds(4));
+
+    private static long tableBytes(long heapBytes) {
+        return Math.clamp(heapBytes - FIXED_HEAP_BYTES, heapBytes / 4, heapBytes / 2);
+    }
 
     /** Under a heavy load and a short retention, most of what brokers hold is what waits for its segment to end. */
     Duration minSegmentAge(long bytes) {

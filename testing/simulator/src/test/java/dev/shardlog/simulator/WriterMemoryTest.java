@@ -56,6 +56,19 @@ class WriterMemoryTest {
     }
 
     @Test
+    void idempotencyKeysLeaveThatRoomToo() {
+        for (int key = 0; key < 40 * SHARDS; key++) {
+            var _ = scene.new Call(ProducerId.claiming(key), 1, key % SHARDS).attempt(Duration.ofSeconds(1));
+            scene.runMillis(5);
+        }
+
+        assertThat(WRITERS).map(writer -> condition(writer).figures()).allSatisfy(figures -> {
+            assertThat(figures.get("idempotency_keys")).isPositive();
+            assertThat(figures.get("producer_table_bytes")).isLessThan(BUDGET_BYTES / 2);
+        });
+    }
+
+    @Test
     void shardsThatDoNotFitWaitAndGoToTheNextWriterWithRoom() {
         scene.cluster.node("writer-2").kill();
         scene.cluster.node("writer-3").kill();
