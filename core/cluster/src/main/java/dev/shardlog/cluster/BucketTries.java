@@ -33,7 +33,8 @@ public final class BucketTries {
         }
         if (asked.add(name)) {
             loop.when(
-                    network.call(service.address(), new TryBucket(), loop.timings().unacknowledged()),
+                    network.call(
+                            service.address(), new TryBucket(), loop.timings().unacknowledged()),
                     done -> {
                         passedNs.put(name, loop.nowNs());
                         asked.remove(name);

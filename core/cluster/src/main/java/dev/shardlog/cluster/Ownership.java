@@ -24,7 +24,8 @@ final class Ownership {
                 .filter(member -> member.role() == Role.WRITER && member.up())
                 .map(Member::name)
                 .toList();
-        List<String> staying = running.stream().filter(draft.settings.expected()::containsKey).toList();
+        List<String> staying =
+                running.stream().filter(draft.settings.expected()::containsKey).toList();
         NavigableMap<String, Integer> counts = new TreeMap<>();
         (staying.isEmpty() && !draft.replaysOldLog() ? running : staying).forEach(name -> counts.put(name, 0));
         if (counts.isEmpty()) {

@@ -14,7 +14,8 @@ import java.util.function.Predicate;
  * @param conditions what each node has last said
  * @param readsBucket {@link BucketTries#hasJustPassed}
  */
-public record TakeoverOutlook(ClusterState state, Function<String, Condition> conditions, Predicate<Member> readsBucket) {
+public record TakeoverOutlook(
+        ClusterState state, Function<String, Condition> conditions, Predicate<Member> readsBucket) {
     public boolean isGood(Shard shard, String heir) {
         List<String> missed = conditions.apply(heir).missed();
         return hasMemory(heir) && shard.chain().unended().stream().allMatch(segment -> canSeal(segment, missed));

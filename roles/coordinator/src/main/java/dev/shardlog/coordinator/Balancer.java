@@ -62,7 +62,8 @@ final class Balancer {
     }
 
     /** Only writers that the metadata leader has marked as {@link Condition#FIT} take part. */
-    static Optional<Command> plan(ClusterState state, Map<String, Condition> conditions, Predicate<Member> readsBucket) {
+    static Optional<Command> plan(
+            ClusterState state, Map<String, Condition> conditions, Predicate<Member> readsBucket) {
         List<MemberCommand.Assign.Move> moves = moves(
                 state,
                 writer -> conditions
@@ -70,7 +71,8 @@ final class Balancer {
                                 .figures()
                                 .getOrDefault(Condition.FIT, 0L)
                         == 1,
-                new TakeoverOutlook(state, node -> conditions.getOrDefault(node, Condition.STARTING), readsBucket)::isGood);
+                new TakeoverOutlook(state, node -> conditions.getOrDefault(node, Condition.STARTING), readsBucket)
+                        ::isGood);
         List<MemberCommand.Assign.Move> due = paced(state, moves);
         return due.isEmpty() ? Optional.empty() : Optional.of(new MemberCommand.Assign(due));
     }

@@ -90,7 +90,9 @@ class PlacementTest {
             nowNs += Heat.PERIOD.toNanos();
             heat.measure(new TreeMap<>(tails), SHARDS, nowNs);
             state = heat.plan(state).map(state::apply).orElse(state);
-            state = Balancer.plan(state, conditions, service -> true).map(state::apply).orElse(state);
+            state = Balancer.plan(state, conditions, service -> true)
+                    .map(state::apply)
+                    .orElse(state);
         }
         return epochs() - before;
     }

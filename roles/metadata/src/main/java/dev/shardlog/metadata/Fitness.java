@@ -173,11 +173,14 @@ final class Fitness {
 
     private TakeoverOutlook outlook() {
         ClusterState state = feed.state();
-        return new TakeoverOutlook(state, name -> {
-            Member node = state.members().get(name);
-            Condition said = node == null ? null : heartbeats.of(node).condition();
-            return said == null ? Condition.STARTING : said;
-        }, buckets::hasJustPassed);
+        return new TakeoverOutlook(
+                state,
+                name -> {
+                    Member node = state.members().get(name);
+                    Condition said = node == null ? null : heartbeats.of(node).condition();
+                    return said == null ? Condition.STARTING : said;
+                },
+                buckets::hasJustPassed);
     }
 
     private boolean isStuck(Shard shard) {

@@ -87,7 +87,9 @@ final class AvailabilityTest {
     }
 
     private static List<Integer> epochs(Scene scene) {
-        return scene.cluster.state().shards().stream().map(shard -> shard.chain().epoch()).toList();
+        return scene.cluster.state().shards().stream()
+                .map(shard -> shard.chain().epoch())
+                .toList();
     }
 
     @Test

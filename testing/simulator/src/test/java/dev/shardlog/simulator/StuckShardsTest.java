@@ -53,12 +53,15 @@ class StuckShardsTest {
         Scene scene = new Scene(1, new SimCluster.Shape(16, 1, 1, 1, 3, 2, 0, Duration.ofDays(1)), OBJECTS);
         scene.runMillis(6000);
         Map<Boolean, List<Integer>> onFirst = scene.clients.allShards().stream()
-                .collect(Collectors.partitioningBy(shard -> scene.open(shard).placement().names("object-log-1")));
+                .collect(Collectors.partitioningBy(
+                        shard -> scene.open(shard).placement().names("object-log-1")));
         onFirst.values().forEach(shards -> assertThat(shards).hasSizeGreaterThan(1));
         scene.clients.allShards().forEach(shard -> scene.call(shard).await());
         scene.cluster.node("metadata-1").kill();
         scene.cluster.node("object-log-1").kill();
-        var refused = onFirst.get(true).stream().map(shard -> writeLarge(scene, shard)).toList();
+        var refused = onFirst.get(true).stream()
+                .map(shard -> writeLarge(scene, shard))
+                .toList();
         scene.runMillis(3000);
         assertThat(refused).allMatch(CompletableFuture::isCompletedExceptionally);
 
