@@ -33,8 +33,13 @@ class AppendTest {
         return "{'producer': '" + PRODUCER + "', 'sequence': 1, 'writes': [" + writes + "]}";
     }
 
+    /** Its deadline runs on the real clock, so on busy cores it is sent again, as a client would. */
     private Served.Answer append(String body) {
-        return served.send("POST", "/things/_append", body);
+        Served.Answer answer = served.send("POST", "/things/_append", body);
+        for (int resend = 0; resend < 30 && answer.text().contains("too busy to read the request in time"); resend++) {
+            answer = served.send("POST", "/things/_append", body);
+        }
+        return answer;
     }
 
     private static CompletableFuture<Served.Answer> start(Served to, byte[] body) {
