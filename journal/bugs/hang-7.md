@@ -12,6 +12,9 @@ And `Applier` applies a shard in order, so all writes wait behind one whose fiel
 **Fix.** A writer reads the metadata just before each round of rolls, so only an outage that begins within that one commit catches one.
 A node that hears no metadata keeps a document request with a new field or index out of the log, until the metadata answers or its time is up.
 
+**A tester** broke that twice. A delete with a key or an external version makes its index, and was not held. And a held write landed after its caller had left, over its successor; it is now dropped
+(`soDoesADeleteThatWouldMakeItsIndex`, and a case of `LateRequestsTest`).
+
 **Tests.** `MetadataOutageTest.noRollBeginsInTheFirstMomentsOfAnOutage` and `aDocumentWithANewFieldWaitsOutsideTheLog`.
 
 **Cost,** unmeasured. One read for each round of rolls. A bulk with one new field gets 503 as a whole, also from a node that alone is cut off.
@@ -20,7 +23,7 @@ A node that hears no metadata keeps a document request with a new field or index
 
 Each has a test in `MetadataOutageTest` that is expected to fail.
 
-**A link whose commit is in doubt** still holds up its shard's consumers. A record names its segment, and that is the new one if the link has committed, and perhaps the old one if not. Naming either would trade the wait for a wrong answer.
+**A link whose commit is in doubt** still holds up its shard's consumers. The case that stops the members just as a group of shards rolls still meets one in some runs. A record names its segment, and that is the new one if the link has committed, and perhaps the old one if not. Naming either would trade the wait for a wrong answer.
 Ending it needs a roll that is announced in one commit and then needs no other, which changes readers, takeovers and the model. That was not tried.
 
 **A new field that is in the log** still stops its shard's other indexes: one from `_append` or the Java client, or from the first 1.5 s of an outage. Refusing those would stop a log that promises to take writes.

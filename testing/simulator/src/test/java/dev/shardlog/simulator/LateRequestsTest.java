@@ -425,6 +425,21 @@ final class LateRequestsTest {
     }
 
     @Test
+    void aWriteThatWasAbandonedWhileItWaitedForTheMetadataUndoesNoLaterOne() {
+        doing("PUT /rows/_doc/1 {'stock':0}").run();
+        cluster.names(Role.METADATA).forEach(name -> cluster.node(name).kill());
+        world.runFor(Duration.ofSeconds(2));
+        CompletableFuture<Answer> first =
+                send(OTHER, "PUT /rows/_doc/1 {'stock':1,'sale':true}", new DefaultHttpHeaders(), true);
+        world.runFor(Duration.ofSeconds(1));
+        doing("PUT /rows/_doc/1 {'stock':2}").run();
+        cluster.names(Role.METADATA).forEach(cluster::reboot);
+        world.await(first);
+        assertThat(ask("GET /rows/_doc/1").json().at("/_source/stock").intValue())
+                .isEqualTo(2);
+    }
+
+    @Test
     void aMappingThatIsOvertakenIsRefusedAtOnce() {
         HttpHeaders headers = asOfNow();
         doing("PUT /blue").run();

@@ -8,6 +8,7 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,24 @@ class MetadataOutageTest {
         shop.runMillis(1000);
         shop.cluster.reboot("metadata-1");
         assertThat(shop.world.await(held)).isEqualTo(201);
+    }
+
+    @Test
+    void soDoesADeleteThatWouldMakeItsIndex() {
+        Scene shop = shop();
+        Http http = shopWithoutMetadata(shop);
+        CompletableFuture<Integer> refused = status(http, "DELETE /absent/_doc/1?version=5&version_type=external", "");
+        CompletableFuture<Integer> keyed = new CompletableFuture<>();
+        http.send(
+                "DELETE /absent/_doc/2",
+                "",
+                Map.of("Idempotency-Key", "key"),
+                answer -> keyed.complete(answer.status()));
+        shop.runMillis(1000);
+
+        assertThat(shop.world.await(status(http, "DELETE /products/_doc/1", "")))
+                .isEqualTo(200);
+        assertThat(List.of(shop.world.await(refused), shop.world.await(keyed))).containsOnly(503);
     }
 
     @Test

@@ -204,12 +204,7 @@ public final class ActionEndpoints {
                                 .map(action -> new Item(action, key != null))
                                 .toList())
                 .thenApply(items -> new ActionWriter.Request(
-                        items,
-                        key,
-                        deadlineNs,
-                        answerByNs,
-                        call.body().length,
-                        call.arrival().maySend()))
+                        items, key, deadlineNs, answerByNs, call.body().length, call.arrival()))
                 .thenCompose(request -> memory.forSources(
                         request,
                         () -> writer.write(request)

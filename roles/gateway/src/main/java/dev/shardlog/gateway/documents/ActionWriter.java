@@ -12,6 +12,7 @@ import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.gateway.calls.ClusterCalls;
+import dev.shardlog.gateway.http.Arrival;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.ProducerId;
@@ -35,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -54,7 +54,6 @@ final class ActionWriter {
      * @param deadlineNs until when the writes are held for shards that cannot take them yet
      * @param answerByNs until when a replica may tell what they did
      * @param bytes about how large they are
-     * @param maySend as {@link Numbered#maySend}
      */
     record Request(
             List<Item> items,
@@ -62,7 +61,7 @@ final class ActionWriter {
             long deadlineNs,
             long answerByNs,
             long bytes,
-            BooleanSupplier maySend) {}
+            Arrival arrival) {}
 
     private final Loop loop;
     private final ClusterCalls cluster;
@@ -95,9 +94,7 @@ final class ActionWriter {
         return offload.run(
                         request.bytes(),
                         () -> request.items().stream()
-                                .filter(item -> item.failure == null && item.action.verb() != Action.Verb.DELETE)
-                                .anyMatch(item ->
-                                        documents.needsGrowth(state, indexOf(state, item.index), item.action.doc())))
+                                .anyMatch(item -> item.failure == null && needsGrowth(state, item)))
                 .thenCompose(grows -> !grows
                         ? completedFuture(state)
                         : documents
@@ -106,7 +103,21 @@ final class ActionWriter {
                                     throw Failure.retryable(
                                             "nothing was changed, because a new field or index needs the metadata: "
                                                     + Failure.of(error).getMessage());
+                                })
+                                .thenApply(heard -> {
+                                    request.arrival().requireCaller();
+                                    return heard;
                                 }));
+    }
+
+    private boolean needsGrowth(ClusterState state, Item item) {
+        String index = indexOf(state, item.index);
+        if (Names.isAlias(state, index)) {
+            return false; // It has no write index, so the write is refused.
+        }
+        return item.action.verb() == Action.Verb.DELETE
+                ? !item.keepsIndexAbsent() && !Names.isIndex(state, index)
+                : documents.needsGrowth(state, index, item.action.doc());
     }
 
     private CompletableFuture<List<Ack>> write(ClusterState state, Request request) {
@@ -278,7 +289,7 @@ final class ActionWriter {
                                 toWrites(items, seed),
                                 deadlineOf(request),
                                 sender,
-                                request.maySend())))
+                                request.arrival().maySend())))
                 .thenCompose(Function.identity())
                 .thenApply(appended -> {
                     Failure failure = appended.failure();

@@ -35,7 +35,7 @@ public record Arrival(
     }
 
     /** A caller that has given up may have had its answer from another node, and gone on to other requests. */
-    void requireCaller() {
+    public void requireCaller() {
         if (hungUp.getAsBoolean()) {
             throw Failure.retryable(
                     "nothing was changed, because the connection was closed before the request was carried out");
