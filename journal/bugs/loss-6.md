@@ -18,6 +18,9 @@ Only nodes on other hosts now count toward the half. A lone member also goes on 
 **So was the second, by reading.** One host that had been down for as long as the disk was old could hold half of the nodes. Those that vouch must now stand on two hosts, if two were up
 (`GateTest.oneHostThatMayHaveBeenDownDoesNotVouchForALoneMembersDisk`). So a lone member with two other hosts waits for both. Two such hosts of many can still vouch: only waiting for every node would end that, and one dead node would then keep the store down.
 
+**A tester's lead.** Writers, coordinators and object-log services may run on a new disk each time, and then vouched with nothing. They no longer count when they have seen nothing (`GateTest.nodesThatKeepNothingOnDiskDoNotVouchWithNothing`).
+An empty broker, indexer or store still does: that is a second bad disk, and is also how each looks after the upgrade. Two tests' set-ups needed one more witness.
+
 **Looked at too.** The gate's way through a leader needs a barrier, and so a majority of the others. Growing from three to five hears all three. Lists that go back to an earlier one are judged by every stored seat, not only the best log's.
 
 **Wrong starts.** Requiring the dropped members' answers would have broken the manual's steps, in which they are stopped. Trusting only nodes that had run throughout would have let one writer's restart stop a change.

@@ -88,6 +88,15 @@ final class Witnesses {
                     .toList();
             return expected.isEmpty() || expected.stream().anyMatch(heard::contains) ? null : "any other node";
         }
+        if (need != Need.EVERY_RUNNING_NODE && nodes.stream().anyMatch(Witnesses::storesData)) {
+            // The other roles may start on a new disk each time. Then they have not forgotten by a fault, and prove
+            // nothing.
+            nodes = nodes.stream()
+                    .filter(node -> storesData(node)
+                            || !heard.contains(node.name())
+                            || seen.getOrDefault(node.name(), Seen.NOTHING).version() > 0)
+                    .toList();
+        }
         if (need == Need.ANY_NODE) {
             return nodes.stream().map(Member::name).anyMatch(heard::contains) ? null : "any other node";
         }
@@ -115,6 +124,10 @@ final class Witnesses {
         return lacking > 0
                 ? lacking + " of " + some(silent.stream().map(Member::name).toList())
                 : null;
+    }
+
+    private static boolean storesData(Member node) {
+        return node.role() == Role.BROKER || node.role() == Role.INDEXER || node.role() == Role.OBJECT_STORE;
     }
 
     private static Set<String> hostsOf(List<Member> nodes, Predicate<Member> counted) {

@@ -439,4 +439,19 @@ final class GateTest {
         rig.testifyAs("b2", "b3");
         assertWaits(rig, 0, "1 of b4 to confirm");
     }
+
+    @Test
+    void nodesThatKeepNothingOnDiskDoNotVouchWithNothing() {
+        Rig rig = Rig.running(21, 1);
+        MetadataClient client = rig.client();
+        for (String name : List.of("w1", "w2", "b1")) {
+            Role role = name.equals("b1") ? Role.BROKER : Role.WRITER;
+            Member node = new Member(
+                    name, role, "a", role == Role.BROKER ? "brokers" : "", new Address(name, 1), "", 1, Liveness.UP);
+            rig.world.await(client.commit(new MemberCommand.Join(node, 0)));
+        }
+        rig.restart(0);
+        rig.testifyAs("w1", "w2");
+        assertWaits(rig, 0, "1 of b1 to confirm");
+    }
 }

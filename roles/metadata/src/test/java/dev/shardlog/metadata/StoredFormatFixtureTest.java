@@ -95,7 +95,7 @@ final class StoredFormatFixtureTest {
             disk.replace(MemberStore.FILE, fixture.readAllBytes());
         }
         rig.start(0, disk);
-        rig.testifyAs("b1", "w1");
+        rig.testifyAs("b1", "b2", "w1");
         rig.settle();
         ClusterState state = rig.world.await(rig.client().sync());
 

@@ -164,7 +164,7 @@ final class OldMetadataTest {
         SimDisk old = cluster.node(FIRST).disk().copy();
         commit(cluster, 0, 20);
         cluster.names().forEach(name -> cluster.node(name).kill());
-        List<String> early = List.of("broker-2", "broker-3", "coordinator-1", "object-log-1");
+        List<String> early = List.of("broker-2", "broker-3", "coordinator-1", "object-log-1", "writer-1");
         early.forEach(cluster::forgetSeenVersion);
         cluster.forgetSeenVersion(FIRST);
         cluster.start(FIRST, old);
