@@ -8,6 +8,8 @@
 
 **Fix.** A new drain is refused unless all that drains into the target fits, with a quarter to spare (`FreeSpace`). The coordinator asks the same each second, and otherwise begins no copy and says why.
 
+A drain into a backend whose servers had been removed was accepted too, and waited for ever. It is refused (`StaleGroundsTest`).
+
 **Tests.** `FullDiskTest.aDrainWaitsForRoomAndLeavesItsTargetWritable`, and the gateway's `PlansTest.aDrainThatCannotFitIsRefused`.
 
 **Cost.** A drain begins up to a second later. One that would have fitted only thanks to cleanup has to wait for that.

@@ -24,6 +24,9 @@ public sealed interface CopyCommand extends Command {
             }
             if (!draft.replaysOldLog()) {
                 requireNothingComing(draft.before);
+                if (Roster.isDismantled(draft.before, draft.before.backend(to))) {
+                    throw Failure.conflict("backend '" + to + "' has too few servers left; add some first");
+                }
             }
             draft.note(0, "ordered " + backend + " drained to " + to);
             draft.backends().put(backend, spec.with(true, new BackendSpec.Drain(to, bytesPerSecond, draft.version())));

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps this run of a node in the cluster's list of members, and sends its heartbeats. Construct it on its loop. */
 public final class Membership implements Presence {
+    /** Follows the node's name in the failure that {@linkplain #whenBarred bars} it. */
+    public static final String REMOVED = " was removed from the cluster; a new node needs a new name";
+
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
     private final Loop loop;

@@ -46,7 +46,22 @@ final class Roster {
     }
 
     static Failure removed(String name) {
-        return Failure.conflict(name + " was removed from the cluster; a new node needs a new name");
+        return Failure.conflict(name + Membership.REMOVED);
+    }
+
+    /** Whether so many of a backend's servers have been removed that it can take no segment. */
+    static boolean isDismantled(ClusterState state, BackendSpec backend) {
+        List<Member> servers = state.members().values().stream()
+                .filter(member -> member.backend().equals(backend.name()))
+                .toList();
+        long staying = servers.stream()
+                .filter(server -> state.settings().expected().containsKey(server.name()))
+                .count();
+        return staying < servers.size() && staying < leastServers(backend.servedBy());
+    }
+
+    private static int leastServers(Role role) {
+        return role == Role.BROKER ? LEAST_BROKERS : 1;
     }
 
     /** Segments and partitions name their holders, and only a node of the same role and backend takes those duties up. */
@@ -141,7 +156,7 @@ final class Roster {
                         .filter(other ->
                                 other != null && other.up() && other.backend().equals(backend))
                         .count();
-                int least = role == Role.BROKER ? LEAST_BROKERS : 1;
+                int least = leastServers(role);
                 if (left < least && state.isInUse(backend)) {
                     throw Failure.conflict("backend '" + backend + "' needs " + least
                             + " other running servers; add one, or drain it first");

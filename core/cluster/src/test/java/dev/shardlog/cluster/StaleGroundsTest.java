@@ -183,6 +183,14 @@ final class StaleGroundsTest {
     }
 
     @Test
+    void nothingIsDrainedIntoABackendWhoseServersHaveBeenRemoved() {
+        apply(new MemberCommand.Dismiss("a1"));
+        assertRefused(drain("brokers", "archive"), "too few servers");
+
+        apply(join("a2", Role.OBJECT_LOG, "archive"), drain("brokers", "archive"));
+    }
+
+    @Test
     void aCopyDoesNotLandWhereItsDrainNoLongerAims() {
         SegmentId copy = Chain.copyId(0, 1);
         Command adopt = new CopyCommand.AdoptCopy(ENDED, copy, new Destination("archive", on("a1")));

@@ -262,6 +262,12 @@ class EndToEndTest {
                     "remove broker-2",
                     "remove broker-3",
                     "remove broker-4");
+            HttpApi.await(client.http().removeNode("writer-2"));
+            // The command would also take it off the folder's list.
+            while (HttpApi.await(client.http().status()).nodes().stream()
+                    .anyMatch(node -> node.name().equals("writer-2"))) {
+                Thread.sleep(100);
+            }
         }
         succeeds("down");
         assertThat(succeeds("up")).contains("is green");

@@ -131,6 +131,21 @@ public final class LocalCluster {
      * cluster a little longer to turn green. If that takes a while, it tells what it is waiting for.
      */
     public Health up(Consumer<String> waitingFor) throws IOException, InterruptedException {
+        try {
+            return startAll(waitingFor);
+        } catch (Failure stopped) {
+            // One that was removed over HTTP is still listed here, and stops as soon as it hears so.
+            for (Entry node : manifest().nodes()) {
+                if (processes.isBarred(node)) {
+                    forget(node.name());
+                    return up(waitingFor);
+                }
+            }
+            throw stopped;
+        }
+    }
+
+    private Health startAll(Consumer<String> waitingFor) throws IOException, InterruptedException {
         ClusterFile manifest =
                 launch(manifest().nodes().stream().map(Entry::name).toList());
         long deadlineNs = System.nanoTime() + START_LIMIT.toNanos();

@@ -2,6 +2,7 @@ package dev.shardlog.node.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.node.NodeMain;
 import dev.shardlog.node.config.Blueprint;
@@ -15,6 +16,7 @@ import java.io.RandomAccessFile;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,15 +89,26 @@ final class NodeProcesses {
 
     /** Explains a node's end, by the last error in its log. */
     Failure stopped(String node) throws IOException {
+        String last = endOfLog(node)
+                .lines()
+                .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+                .reduce("it printed nothing", (earlier, later) -> later);
+        return Failure.unknown(node + " has stopped; see " + log(node) + ", which ends: " + last);
+    }
+
+    /** Whether a node has stopped because its name has been removed from the cluster. */
+    boolean isBarred(ClusterFile.Entry node) throws IOException {
+        return find(node).isEmpty()
+                && Files.exists(log(node.name()))
+                && endOfLog(node.name()).contains(node.name() + Membership.REMOVED);
+    }
+
+    private String endOfLog(String node) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(log(node).toFile(), "r")) {
             byte[] tail = new byte[(int) Math.min(file.length(), LOG_TAIL_BYTES)];
             file.seek(file.length() - tail.length);
             file.readFully(tail);
-            String last = new String(tail, UTF_8)
-                    .lines()
-                    .filter(line -> !line.isBlank() && !line.startsWith("\t"))
-                    .reduce("it printed nothing", (earlier, later) -> later);
-            return Failure.unknown(node + " has stopped; see " + log(node) + ", which ends: " + last);
+            return new String(tail, UTF_8);
         }
     }
 
