@@ -17,7 +17,7 @@ so a witness now outvotes it, in reads too, and also beside an old disk. `StoreR
 
 **Found on paper, before it was built.** A put that only the absent store has, over an older object, would have been dropped there, which made that store a witness against the older object. So a holder that has any object of the key is no witness.
 
-**Wrong guess.** The others first waited a minute, and the pause between comparisons grew with the tombstones too. The case on real processes, which sends hours of deletes in minutes, still ran out of heap.
+**Wrong guess.** The others first waited a minute, and the pause between comparisons grew with the tombstones too. The case on real processes, which sends hours of deletes in minutes, still ran out of heap. It did so with both mended too, since nothing slowed the deletes. Past 150,000 tombstones, those that add a key to memory are now refused.
 
 **Looked at too.** The HTTP server already bounds answers that wait for slow downloaders. `Compactor` fetched up to 64 ranges at once, gaps included, outside its share; they now have a share of their own.
 

@@ -46,6 +46,9 @@ import java.util.function.Supplier;
  * nothing at or below its floor; and once a peer compares itself with that one again, the passes that are under way count for nothing.
  */
 final class StoreReplica {
+    /** Beyond these, deletes that add a key to memory wait for the passes. */
+    static final int MAX_TOMBSTONES = 150_000;
+
     private static final long MAX_PENDING_BYTES = 256 << 20;
     private static final int BYTES_PER_ENTRY = 4 << 10;
     private static final int MAX_RECENT_RUNS = 16;
@@ -175,6 +178,9 @@ final class StoreReplica {
         List<KeyVersion> lacking = lackingContents(write.entries());
         if (!lacking.isEmpty() && version <= floor) {
             throw Failure.retryable("the write took too long to reach a node");
+        }
+        if (local.size() - local.objects() >= MAX_TOMBSTONES && lacking.stream().anyMatch(entry -> !entry.live() && local.get(entry.key()) == null)) {
+            throw new Failure(Failure.Kind.OVERLOADED, "the object store has too many deletes that it cannot forget yet");
         }
         return store(lacking, () -> local.add(lacking, write.contents(), write.vital()))
                 .thenApply(done -> checkToken(write.token()));

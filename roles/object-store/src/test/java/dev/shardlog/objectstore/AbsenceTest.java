@@ -1,5 +1,7 @@
 package dev.shardlog.objectstore;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.stream.IntStream;
 import static dev.shardlog.objectstore.SimStore.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,5 +123,22 @@ class AbsenceTest {
         store.settle();
         assertThat(store.copies("deleted")).isZero();
         assertThat(store.copies("kept")).isEqualTo(3);
+    }
+
+    @Test
+    void deletesThatOutrunThePassesAreRefusedUnlessTheyFreeAnObject() {
+        world.await(store.put(0, "a", 10));
+        store.settle();
+        world.wires().skipEncoding();
+        world.wires().drop(sent -> sent.request() instanceof StoreScan);
+        assertThatThrownBy(() -> {
+                    for (int from = 0; from <= StoreReplica.MAX_TOMBSTONES; from += 1000) {
+                        world.await(store.delete(0, IntStream.range(from, from + 1000).mapToObj(key -> "k" + key).toList()));
+                    }
+                })
+                .hasMessageContaining("too many deletes");
+
+        world.await(store.delete(0, List.of("a")));
+        assertThat(get(0, "a")).isEmpty();
     }
 }
