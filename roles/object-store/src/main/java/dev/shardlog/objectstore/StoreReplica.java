@@ -179,8 +179,10 @@ final class StoreReplica {
         if (!lacking.isEmpty() && version <= floor) {
             throw Failure.retryable("the write took too long to reach a node");
         }
-        if (local.size() - local.objects() >= MAX_TOMBSTONES && lacking.stream().anyMatch(entry -> !entry.live() && local.get(entry.key()) == null)) {
-            throw new Failure(Failure.Kind.OVERLOADED, "the object store has too many deletes that it cannot forget yet");
+        if (local.size() - local.objects() >= MAX_TOMBSTONES
+                && lacking.stream().anyMatch(entry -> !entry.live() && local.get(entry.key()) == null)) {
+            throw new Failure(
+                    Failure.Kind.OVERLOADED, "the object store has too many deletes that it cannot forget yet");
         }
         return store(lacking, () -> local.add(lacking, write.contents(), write.vital()))
                 .thenApply(done -> checkToken(write.token()));

@@ -1,9 +1,8 @@
 package dev.shardlog.objectstore;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.stream.IntStream;
 import static dev.shardlog.objectstore.SimStore.name;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.objectstore.StoreMessages.StoreScan;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
@@ -13,6 +12,7 @@ import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -133,7 +133,11 @@ class AbsenceTest {
         world.wires().drop(sent -> sent.request() instanceof StoreScan);
         assertThatThrownBy(() -> {
                     for (int from = 0; from <= StoreReplica.MAX_TOMBSTONES; from += 1000) {
-                        world.await(store.delete(0, IntStream.range(from, from + 1000).mapToObj(key -> "k" + key).toList()));
+                        world.await(store.delete(
+                                0,
+                                IntStream.range(from, from + 1000)
+                                        .mapToObj(key -> "k" + key)
+                                        .toList()));
                     }
                 })
                 .hasMessageContaining("too many deletes");
