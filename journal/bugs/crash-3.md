@@ -20,6 +20,6 @@ A reader learns a block's size only from the answer, so `MemoryQueue.read` drops
 read it, so bounding the servers is enough.
 
 **Tests.** `ReadsTest.readersOfOneByteAreChargedTheirWholeBlock` and `aTakeoverPassesTheReadersOfLargeBlocks`, `LargeBlocksTest`, `FeedsTest`, and `RecordsTest.pagesOfLargeWritesAreChargedTheirRealSize`.
-The budgets of `Refill` and `SegmentCopy` have no test of their own.
+`BrokerUpkeepTest.aRefillHoldsOnlyAFewLargeBlocksAtOnce` and `SegmentCopyTest` hold the budgets of refills and drains.
 
 **Cost.** While a budget is full, a large block crosses the network twice. Not measured alone.

@@ -266,4 +266,27 @@ class BrokerUpkeepTest {
             assertThat(scene.holding("A", SEGMENT).held()).isEqualTo(Ranges.of(0, 2));
         }
     }
+
+    /** A read's size shows only in its answer, so those that do not fit are dropped, and read again in their turn. */
+    @Test
+    void aRefillHoldsOnlyAFewLargeBlocksAtOnce() {
+        Scene roomy = new Scene(1, 3, BrokerTuning.DEFAULT);
+        int segments = 8;
+        for (int shard = 0; shard < segments; shard++) {
+            TestAppender appender = roomy.written(new SegmentId(shard, 1, 0), 1, 9 << 20);
+            appender.close();
+            roomy.registry.end(appender.segment(), 1);
+        }
+        Wires.Rule reads = roomy.wires.hold(message -> message.answer() && message.request() instanceof ReadBlocks && message.to().equals("C"));
+        roomy.brokers.restart("C", roomy.brokers.emptyDisk());
+        roomy.await("every first read", () -> reads.hits() >= segments);
+        long before = roomy.brokers.disk("C").usedBytes();
+        reads.lift();
+        Wires.Rule again = roomy.wires.hold(message -> !message.answer() && message.request() instanceof ReadBlocks && message.from().equals("C"));
+        roomy.runMillis(1000);
+        assertThat((roomy.brokers.disk("C").usedBytes() - before) / (9 << 20)).as("blocks within 32 MiB").isEqualTo(3);
+
+        again.lift();
+        roomy.awaitGreen();
+    }
 }
