@@ -277,14 +277,20 @@ class BrokerUpkeepTest {
             appender.close();
             roomy.registry.end(appender.segment(), 1);
         }
-        Wires.Rule reads = roomy.wires.hold(message -> message.answer() && message.request() instanceof ReadBlocks && message.to().equals("C"));
+        Wires.Rule reads = roomy.wires.hold(message -> message.answer()
+                && message.request() instanceof ReadBlocks
+                && message.to().equals("C"));
         roomy.brokers.restart("C", roomy.brokers.emptyDisk());
         roomy.await("every first read", () -> reads.hits() >= segments);
         long before = roomy.brokers.disk("C").usedBytes();
         reads.lift();
-        Wires.Rule again = roomy.wires.hold(message -> !message.answer() && message.request() instanceof ReadBlocks && message.from().equals("C"));
+        Wires.Rule again = roomy.wires.hold(message -> !message.answer()
+                && message.request() instanceof ReadBlocks
+                && message.from().equals("C"));
         roomy.runMillis(1000);
-        assertThat((roomy.brokers.disk("C").usedBytes() - before) / (9 << 20)).as("blocks within 32 MiB").isEqualTo(3);
+        assertThat((roomy.brokers.disk("C").usedBytes() - before) / (9 << 20))
+                .as("blocks within 32 MiB")
+                .isEqualTo(3);
 
         again.lift();
         roomy.awaitGreen();
