@@ -9,6 +9,9 @@
 **Fix.** A broker's row counts how often its run was judged down, and `Lapses` watches that count. Counting every loss of touch with the metadata would have needed no new field, but any election would then hold such a takeover for good.
 The other roles act on being lost or on an epoch, which do not change back.
 
+**A tester** broke that on real processes: the heir reached the broker over a second before the metadata did, and what a broker learns so long after a seal does not count. A seal now carries the count that its sender knows
+(`itWaitsIfTheThirdIsSealedBeforeItHearsThatItWasCutOff`).
+
 **Test.** `TwoBrokersLostTest.itWaitsIfTheThirdWasCutOff`; its second case fails without the fix.
 
 **Cost.** One number in the row, which reads as 0 from old data.

@@ -52,6 +52,7 @@ public final class Broker {
         network.serve(StoreInReserve.class, request -> append(store, receipts, request.append(), true));
         network.serve(SealSegment.class, request -> {
             requireName(request.broker());
+            lapses.hear(request.absences());
             return seal(store, receipts, request.segment());
         });
         network.serve(ReadBlocks.class, request -> read(store, request));

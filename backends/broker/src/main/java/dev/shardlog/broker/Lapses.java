@@ -35,6 +35,14 @@ final class Lapses {
         });
     }
 
+    /** A writer may reach this broker before the metadata does. */
+    void hear(int absencesByNow) {
+        if (absencesByNow > absences) {
+            absences = absencesByNow;
+            onLapse.run();
+        }
+    }
+
     /** A request that was queued during a pause may come before the next tick. */
     void checkForPause() {
         if (loop.pausedNs() - pausedNs

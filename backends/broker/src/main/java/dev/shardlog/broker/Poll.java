@@ -29,7 +29,13 @@ final class Poll {
         for (Holder holder : holders) {
             peers.loop()
                     .when(
-                            peers.call(holder.name(), new SealSegment(holder.name(), segment), Loglet.SEAL_TIMEOUT),
+                            peers.call(
+                                    holder.name(),
+                                    new SealSegment(
+                                            holder.name(),
+                                            segment,
+                                            peers.registry().absences(holder.name())),
+                                    Loglet.SEAL_TIMEOUT),
                             answer -> {
                                 answers.put(holder, answer);
                                 onProgress.run();

@@ -10,9 +10,15 @@ import java.util.List;
  * Seals a segment on one broker. It is the only way to ask what a broker holds, so no denial can be overtaken.
  *
  * @param broker whose answer is wanted. Another that has come to listen at its address refuses
+ * @param absences how often the sender knows it to have been judged down, which it may not have heard itself
  */
 @WireName("broker.seal-segment")
-public record SealSegment(String broker, SegmentId segment) implements Request<SealSegment.Holding> {
+public record SealSegment(String broker, SegmentId segment, int absences) implements Request<SealSegment.Holding> {
+    /** For a question that does not depend on whether the broker kept up. */
+    public SealSegment(String broker, SegmentId segment) {
+        this(broker, segment, 0);
+    }
+
     /**
      * What a broker has of the segment, including every append that it accepted before the seal.
      *

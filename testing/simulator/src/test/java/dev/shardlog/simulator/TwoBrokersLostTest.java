@@ -105,6 +105,25 @@ class TwoBrokersLostTest {
     }
 
     @Test
+    void itWaitsIfTheThirdIsSealedBeforeItHearsThatItWasCutOff() {
+        List.of(0, 1, 2).forEach(write -> scene.call(0).await());
+        scene.runMillis(100);
+        Wires.Rule cut = scene.world.wires().isolate("broker-3");
+        scene.call(0).await();
+        scene.cluster.node(first).kill();
+        loseTwoBrokers();
+        scene.runMillis(5000);
+        Wires.Rule deaf = scene.world.wires().drop(message -> message.from().equals("broker-3") && !message.answer());
+        cut.lift();
+        scene.runMillis(4000);
+        deaf.lift();
+
+        scene.runMillis(20_000);
+        assertThat(scene.shard(0).isOpen()).as("the shard has opened short").isFalse();
+        assertThat(scene.cluster.condition(scene.owner(0)).waitingFor()).contains("cut off");
+    }
+
+    @Test
     void aSpareThatMayHaveATakeoversCopyStaysUntilTheSegmentHasMoved() {
         scene.call(0).await();
         scene.runMillis(100);
