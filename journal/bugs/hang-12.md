@@ -22,6 +22,8 @@ The tests are `ChangesTest.aDrainEndsWhileOneBrokerKeepsRestarting` and `shardsW
 `Seeding` read every manifest first and downloaded in turn, so later parents' packs had been swept by then, and it began again with the first. It now takes each parent's latest snapshot at its turn, and repeats only a parent that is overtaken.
 The test is `JoiningTest.aJoinEndsThoughItsParentsReplaceTheirSnapshotsFasterThanItReadsThem`.
 
+A tester read that dropping a parent's replaced files could take one that another parent shares. Only files that no parent has now go; that has no test of its own.
+
 **Cost,** unmeasured: one more read of a manifest for each parent that has moved on, and a seal for each copy that met a restart.
 
 **Left.** The segments being copied, eight of up to 512 MiB, begin again if two of their brokers fail during the copy, or the coordinator does.

@@ -12,12 +12,9 @@ import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,14 +65,12 @@ final class Seeding {
     }
 
     private CompletableFuture<Done> downloadLatest(List<Source> sources, int nth) {
-        Source source = sources.get(nth);
-        Parent parent = source.parent();
-        Parent newer = newerThan(parent);
+        Parent newer = newerThan(sources.get(nth).parent());
         if (newer != null) {
             return sourceOf(newer)
                     .thenCompose(latest -> {
                         sources.set(nth, latest);
-                        return lane.run(() -> dropReplaced(source, latest));
+                        return lane.run(() -> keepOnlyFilesOf(sources));
                     })
                     .thenCompose(dropped -> download(sources, nth));
         }
@@ -101,26 +96,19 @@ final class Seeding {
                 : new Parent(parent.partition(), latest);
     }
 
-    private Done dropReplaced(Source earlier, Source latest) throws IOException {
-        Set<String> kept = new HashSet<>(List.of(folder.listAll()));
-        Set<IndexFiles.Identity> reused = latest.manifest().files().stream()
-                .map(SnapshotManifest.Entry::file)
-                .collect(Collectors.toSet());
-        earlier.manifest().files().stream()
-                .map(SnapshotManifest.Entry::file)
-                .filter(file -> !reused.contains(file))
-                .forEach(file -> kept.remove(file.name()));
-        IndexFiles.keepOnly(folder, kept);
-        return Done.DONE;
+    /** Parents that were split from one partition share files, so only what none of them has goes. */
+    private Map<String, Long> keepOnlyFilesOf(List<Source> sources) throws IOException {
+        Map<String, Long> lengths = new HashMap<>();
+        sources.stream()
+                .flatMap(source -> source.manifest().files().stream())
+                .forEach(entry -> lengths.put(entry.file().name(), entry.file().length()));
+        IndexFiles.keepOnly(folder, lengths.keySet());
+        return lengths;
     }
 
     /** A full disk would stop the copies that serve. */
     private Done makeRoom(List<Source> sources) throws IOException {
-        Map<String, Long> missing = new HashMap<>();
-        sources.stream()
-                .flatMap(source -> source.manifest().files().stream())
-                .forEach(entry -> missing.put(entry.file().name(), entry.file().length()));
-        IndexFiles.keepOnly(folder, missing.keySet());
+        Map<String, Long> missing = keepOnlyFilesOf(sources);
         long needed = (long) ((Layout.ROOM_TO_BUILD - 1) * sum(missing));
         List.of(folder.listAll()).forEach(missing::remove);
         needed += sum(missing);
