@@ -456,6 +456,8 @@ final class LateRequestsTest {
             PUT /blue/_alias/shop | PUT /green {'aliases':{'shop':{}}}
             DELETE /blue | PUT /bl*/_alias/live
             DELETE /blue | PUT /blue/_mapping {'properties':{'a':{'type':'long'}}}
+            POST /_aliases {'actions':[{'remove_index':{'index':'blue'}}]} | PUT /blue/_mapping {'properties':{'a':{'type':'long'}}}
+            POST /_aliases {'actions':[{'remove_index':{'index':'bl*'}}]} | PUT /blue/_mapping {'properties':{'a':{'type':'long'}}}
             PUT /shop/_mapping {'properties':{'a':{'type':'long'}}} | PUT /blue/_alias/shop
             """)
     void aLateOrderYieldsToOnesThatSpellItsNamesOtherwise(String order, String later) {
@@ -477,6 +479,15 @@ final class LateRequestsTest {
         HttpHeaders headers = asOfNow();
         assertThat(world.await(send(SLOW, later, asOfNow(), false)).status()).isEqualTo(404);
         assertThat(world.await(send(SLOW, order, headers, false)).status()).isEqualTo(503);
+    }
+
+    @Test
+    void aLateDeletionYieldsToAMappingThroughAnAlias() {
+        doing("PUT /blue", "PUT /blue/_alias/shop").run();
+        HttpHeaders headers = asOfNow();
+        doing("PUT /shop/_mapping {'properties':{'a':{'type':'long'}}}").run();
+        assertThat(world.await(send(SLOW, "DELETE /blue", headers, false)).status())
+                .isEqualTo(503);
     }
 
     @Test

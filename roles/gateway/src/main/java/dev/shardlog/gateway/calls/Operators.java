@@ -30,6 +30,11 @@ public final class Operators {
         return Order.taking(loop, metadata, subjects, endpoint);
     }
 
+    /** The latest that this node has. */
+    public ClusterState state() {
+        return metadata.state();
+    }
+
     public CompletableFuture<ClusterState> commit(ApiCall call, Command command) {
         return call.asOrder().commit(command, loop.timings().metadataCall());
     }

@@ -3,7 +3,9 @@ package dev.shardlog.gateway.calls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Subjects;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.runtime.Failure;
@@ -22,6 +24,7 @@ public final class OrderSubjects {
     private static final String NAME_CHANGED = "name-changed";
     private static final String ALIASED = "aliased";
     private static final String MAPPED = "mapped";
+    private static final String ANY_MAPPED = "any-mapped";
     private static final String REGISTRATION = "registration";
 
     /** Enough that few of the aliases which are made at once share one. */
@@ -88,7 +91,8 @@ public final class OrderSubjects {
         String alias = call.optional("name");
         List<String> indexes = alias == null ? namesIn(body, "index", "indices") : inPath(call);
         List<String> aliases = alias == null ? namesIn(body, "alias", "aliases") : List.of(alias.split(",", -1));
-        boolean anyAlias = hasPattern(aliases) || body.findValue("remove_index") != null;
+        boolean deletes = body.findValue("remove_index") != null;
+        boolean anyAlias = hasPattern(aliases) || deletes;
         if (!anyAlias && !hasPattern(indexes)) {
             return new Subjects(
                     concat(concat(changed(aliases), named(ALIASED, indexes)), List.of(ALIASES)),
@@ -98,15 +102,21 @@ public final class OrderSubjects {
                 concat(changed(aliases), named(INDEX, indexes)),
                 anyAlias ? List.of(ALIASES, ANY_ALIAS) : List.of(ALIASES));
         return hasPattern(indexes)
-                ? new Subjects(concat(own, List.of(INDEX_PATTERN)), concat(own, List.of(ANY_INDEX)))
-                : new Subjects(own, own);
+                ? new Subjects(
+                        concat(own, List.of(INDEX_PATTERN)),
+                        concat(own, deletes ? List.of(ANY_INDEX, ANY_MAPPED) : List.of(ANY_INDEX)))
+                : new Subjects(own, deletes ? concat(own, named(MAPPED, indexes)) : own);
     }
 
-    /** Its name may be an alias. */
-    public static Subjects mapping(ApiCall call) {
+    /** Its name may be an alias, whose indexes only a state can tell. */
+    public static Subjects mapping(ApiCall call, ClusterState state) {
+        List<String> targets = inPath(call).stream()
+                .flatMap(name -> Names.of(state, name).targets().stream())
+                .map(Names.Target::index)
+                .toList();
         List<String> own = named("mapping", inPath(call));
         return new Subjects(
-                concat(own, named(MAPPED, inPath(call))),
+                concat(concat(own, named(MAPPED, concat(inPath(call), targets))), List.of(ANY_MAPPED)),
                 concat(concat(own, changed(inPath(call))), List.of(ANY_ALIAS)));
     }
 

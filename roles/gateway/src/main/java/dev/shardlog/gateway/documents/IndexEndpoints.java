@@ -42,7 +42,7 @@ public final class IndexEndpoints {
                 WRITE,
                 "PUT,POST /{index}/_mapping",
                 operators.order(
-                        OrderSubjects::mapping,
+                        call -> OrderSubjects.mapping(call, operators.state()),
                         call -> Replies.of(by.apply(call).extend(call.index(), call.body()))));
         routes.addWithBody(
                 OPERATE,
