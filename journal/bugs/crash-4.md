@@ -10,6 +10,7 @@
 | One write that loads many columns | Room is checked before each, and before any value changes |
 | A batch's words, and multi-fields | `BatchCost` estimates them, and a refresh ends when they are too many |
 | A join, or a checkpoint of a larger heap | `RestoredRows` indexes again what does not fit. Parents and their child share one budget |
+| A split, or one more copy, beside many fields. A tester found it against this fix | The coordinator begins no change whose fields do not fit, and an indexer waits before it opens such files. Tests: `ReplicaMoverTest`, `FieldMemoryTest` |
 | A full disk | The scrubber's timer kept each closed replica for minutes. It lets go |
 | Budgets that added up to two heaps, and the gateway's to another | Each keeps its limit, and all share a `HeapPool` of two thirds of the heap. Caches shrink, requests get 429, applying waits, and changes make way for fields |
 
@@ -26,5 +27,5 @@ The scrubber has no test but the case with the full disk.
 **Cost.** Changes have 30% of the heap in place of a third, and less beside many fields; past that, one costs what new text does. On a busy indexer with a small heap, large requests get 429 sooner.
 Pages of the log are half as large. Speed was not measured.
 
-**Left.** The pool goes by estimates, and the last third of the heap is for what it does not count: a merge's copy of one column, terms' indexes, snapshots in transit and idle connections.
+**Left.** An indexer opens its own files whatever their fields, so it should not be restarted with a much smaller heap. The pool goes by estimates, and the last third of the heap is for what it does not count: a merge's copy of one column, terms' indexes, snapshots in transit and idle connections.
 One bulk always fits, and one document of 90,000 fields is indexed whatever the pool has, so on a small heap those at once could still be too much.

@@ -28,10 +28,25 @@ public record CopyReports(ClusterState state, Map<String, Condition> conditions)
 
     /** No limit if it has not said. */
     public long freeBytes(String indexer) {
-        return conditions
-                .getOrDefault(indexer, Condition.STARTING)
-                .figures()
-                .getOrDefault(Condition.FREE_BYTES, Long.MAX_VALUE);
+        return figure(indexer, Condition.FREE_BYTES, Long.MAX_VALUE);
+    }
+
+    /** About the Lucene fields of its widest copy. Documents are spread evenly, so an indexer's partitions are alike. */
+    public long fieldsOf(Partition partition) {
+        return partition.holders().stream()
+                .mapToLong(name ->
+                        figure(name, Condition.SEGMENT_FIELDS, 0) / Math.max(1, figure(name, Condition.PARTITIONS, 1)))
+                .max()
+                .orElse(0);
+    }
+
+    /** No limit if it has not said. */
+    public long freeFields(String indexer) {
+        return figure(indexer, Condition.FREE_FIELDS, Long.MAX_VALUE);
+    }
+
+    private long figure(String indexer, String name, long unsaid) {
+        return conditions.getOrDefault(indexer, Condition.STARTING).figures().getOrDefault(name, unsaid);
     }
 
     public boolean hasCaughtUp(Partition partition, String indexer) {

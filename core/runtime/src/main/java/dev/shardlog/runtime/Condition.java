@@ -37,6 +37,12 @@ public record Condition(
     /** What new writes may still fill on that disk; 0 while they are refused. */
     public static final String FREE_BYTES = "free_bytes";
 
+    /** The partitions that an indexer holds, the Lucene fields of their segments, and how many more its heap has room for. */
+    public static final String PARTITIONS = "partitions";
+
+    public static final String SEGMENT_FIELDS = "segment_fields";
+    public static final String FREE_FIELDS = "free_fields";
+
     /** The CPU time of any node's process since it started. */
     public static final String CPU_MICROS = "cpu_micros";
 

@@ -14,7 +14,9 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Takes the layout, a step at a time, to the one that the settings and the indexers call for. A copy first joins, then
@@ -75,22 +77,32 @@ final class ReplicaMover {
 
     /** One that began and could not end would hold back cleanup, until the log had filled its own disks. */
     private static List<String> lackOfRoom(Layout layout, CopyReports reports) {
+        int count = layout.next().size();
+        Stream<String> ofDisk =
+                needed(layout, parent -> (long) (Layout.ROOM_TO_BUILD * reports.bytesOf(parent))).entrySet().stream()
+                        .filter(each -> each.getValue() > reports.freeBytes(each.getKey()))
+                        .map(each -> "going to %d partitions needs %d MiB of disk on %s, which has %d free"
+                                .formatted(
+                                        count,
+                                        each.getValue() >> 20,
+                                        each.getKey(),
+                                        reports.freeBytes(each.getKey()) >> 20));
+        Stream<String> ofHeap = needed(layout, reports::fieldsOf).entrySet().stream()
+                .filter(each -> each.getValue() > reports.freeFields(each.getKey()))
+                .map(each ->
+                        "going to %d partitions waits for memory: %s needs heap for %d more fields, and has room for %d"
+                                .formatted(count, each.getKey(), each.getValue(), reports.freeFields(each.getKey())));
+        return Stream.concat(ofDisk, ofHeap).limit(1).toList();
+    }
+
+    /** By indexer. Each new partition starts with all of its parents' segments. */
+    private static Map<String, Long> needed(Layout layout, ToLongFunction<Partition> size) {
         Map<String, Long> needed = new TreeMap<>();
         for (Partition child : layout.next()) {
-            long parents =
-                    layout.parentsOf(child).stream().mapToLong(reports::bytesOf).sum();
-            child.replicas().forEach(name -> needed.merge(name, (long) (Layout.ROOM_TO_BUILD * parents), Long::sum));
+            long parents = layout.parentsOf(child).stream().mapToLong(size).sum();
+            child.replicas().forEach(name -> needed.merge(name, parents, Long::sum));
         }
-        return needed.entrySet().stream()
-                .filter(each -> each.getValue() > reports.freeBytes(each.getKey()))
-                .limit(1)
-                .map(each -> "going to %d partitions needs %d MiB of disk on %s, which has %d free"
-                        .formatted(
-                                layout.next().size(),
-                                each.getValue() >> 20,
-                                each.getKey(),
-                                reports.freeBytes(each.getKey()) >> 20))
-                .toList();
+        return needed;
     }
 
     private static Layout step(Layout layout, int replicas, Fleet fleet, CopyReports reports) {

@@ -41,6 +41,7 @@ final class ReplicaMoverTest {
     private boolean durable = true;
     private BiPredicate<Partition, String> opens = (partition, name) -> true;
     private long documents;
+    private long freeFields = Long.MAX_VALUE;
     private long freeBytes = Long.MAX_VALUE;
     private long writesPerSecond;
     private long writes;
@@ -83,7 +84,19 @@ final class ReplicaMoverTest {
                         .map(partition -> report(partition, name))
                         .toList();
                 conditions.put(
-                        name, new Condition("", Map.of(Condition.FREE_BYTES, freeBytes), List.of(), List.of(), copies));
+                        name,
+                        new Condition(
+                                "",
+                                Map.of(
+                                        Condition.FREE_BYTES,
+                                        freeBytes,
+                                        Condition.SEGMENT_FIELDS,
+                                        1000L,
+                                        Condition.FREE_FIELDS,
+                                        freeFields),
+                                List.of(),
+                                List.of(),
+                                copies));
             }
             state = mover.plan(state, conditions).map(state::apply).orElse(state);
         }
@@ -148,6 +161,18 @@ final class ReplicaMoverTest {
         freeBytes = 8L << 30;
         assertShape(after(SOON), 2, 2);
         assertThat(mover.problems()).isEmpty();
+    }
+
+    @Test
+    void norDoesOneWhoseFieldsWouldNotFitInAHeap() {
+        create(4, AUTO, false);
+        freeFields = 999;
+        documents = 5_000_000;
+        assertShape(after(SOON), 1, 4);
+        assertThat(mover.problems()).singleElement().asString().contains("waits for memory");
+
+        freeFields = 1000;
+        assertShape(after(SOON), 2, 2);
     }
 
     @Test

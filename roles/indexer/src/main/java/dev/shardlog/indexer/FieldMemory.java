@@ -2,8 +2,11 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.Width;
-import java.util.ArrayList;
+import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.util.IOConsumer;
 
 /**
  * The heap that a node's Lucene fields may take, which grows with fields times segments and not with documents. A batch is
@@ -11,6 +14,8 @@ import java.util.List;
  * enough, its widest indexes are {@linkplain IndexStore#setAside set aside} until there is room. It lives on the loop.
  */
 final class FieldMemory {
+    static final String NO_ROOM = "it waits for memory: the indexes have too many fields for this heap";
+
     /** Measured with references of 8 bytes, as the indexer's collector has them. */
     private static final long BYTES_IN_SEGMENT = 1_500;
 
@@ -21,7 +26,10 @@ final class FieldMemory {
 
     private final long mergeBytes;
     private final long segmentBytes;
-    private final List<Share> shares = new ArrayList<>();
+    private final List<Share> shares = new CopyOnWriteArrayList<>();
+
+    /** Those of the stores that are being opened. */
+    private final AtomicLong openingFields = new AtomicLong();
 
     /** Some is kept for a merge, since only a merge makes room. */
     FieldMemory(long bytes) {
@@ -53,6 +61,10 @@ final class FieldMemory {
     boolean isShort() {
         return shares.stream().anyMatch(share -> share.refusals > 0)
                 || fieldsInSegments() * BYTES_IN_SEGMENT > segmentBytes + mostFieldsInMerge() * BYTES_IN_SEGMENT;
+    }
+
+    long freeFields() {
+        return Math.max(0, segmentBytes / BYTES_IN_SEGMENT - fieldsInSegments());
     }
 
     /** Whether they take enough to squeeze the heap's other users. */
@@ -93,6 +105,31 @@ final class FieldMemory {
         Share share = new Share(store);
         shares.add(share);
         return share;
+    }
+
+    /** The fields of a store that is being opened from the files of others. Any thread may call. */
+    final class Opening implements IOConsumer<Integer> {
+        private final AtomicLong held = new AtomicLong();
+        private volatile boolean refused;
+
+        /** The limit is above that at which a copy stops taking segments, so the partitions of a peer with the same heap fit. */
+        @Override
+        public void accept(Integer fields) throws IOException {
+            held.addAndGet(fields);
+            long all = openingFields.addAndGet(fields) + fieldsInSegments();
+            if (all * BYTES_IN_SEGMENT > segmentBytes + mergeBytes * 2 / 3) {
+                refused = true;
+                throw new IOException(NO_ROOM);
+            }
+        }
+
+        /** Ends an attempt, and returns whether it had no room. A store that has opened is counted by its {@link Share}. */
+        boolean end() {
+            openingFields.addAndGet(-held.getAndSet(0));
+            boolean was = refused;
+            refused = false;
+            return was;
+        }
     }
 
     /** One replica's part. */

@@ -158,7 +158,7 @@ public final class Indexer {
         Map<String, Long> figures = new TreeMap<>(around.exchange().figures());
         figures.putAll(around.log().figures());
         figures.putAll(hosted.figures());
-        figures.put("partitions", (long) holdings.size());
+        figures.put(Condition.PARTITIONS, (long) holdings.size());
         figures.put(
                 "lag_millis",
                 asked.stream().mapToLong(HostedPartition::lagMillis).max().orElse(0));
@@ -169,7 +169,8 @@ public final class Indexer {
                 RejectionMessages.FIGURE,
                 asked.stream().mapToLong(holding -> holding.rejections(state)).sum());
         figures.put("snapshot_bytes_uploaded", around.uploadedBytes().sum());
-        figures.put("segment_fields", around.fields().fieldsInSegments());
+        figures.put(Condition.SEGMENT_FIELDS, around.fields().fieldsInSegments());
+        figures.put(Condition.FREE_FIELDS, around.fields().freeFields());
         // A replica that lags is not ready, but still answers when no other can.
         figures.put("serving", asked.stream().allMatch(HostedPartition::isServing) ? 1L : 0L);
         String waitingFor = holdings.stream()

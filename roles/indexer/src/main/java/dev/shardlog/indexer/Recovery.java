@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,10 +53,16 @@ final class Recovery {
     /** About a minute's work. */
     private static final long MOST_REPLAYED = 2_000_000;
 
+    /** For its own files, which have fitted before, and whose failure would have them replaced. */
+    private static final IOConsumer<Integer> ANY_FIELDS = fields -> {};
+
     private static final int MOST_SHARES = 16;
 
     private static final Duration DOWNLOAD_AGAIN = Duration.ofSeconds(5);
     private static final Duration LOCAL_AGAIN = Duration.ofSeconds(5);
+
+    /** Finding out that fields do not fit takes reading all the files. */
+    private static final Duration ROOM_AGAIN = Duration.ofSeconds(10);
 
     /** The label of a failure of this node's disk, which says nothing against the source. */
     private static final String OF_DISK = "disk";
@@ -95,6 +102,9 @@ final class Recovery {
     /** Whether the local files are yet to be compared with the snapshot. It ends if they no longer open. */
     private boolean compares;
 
+    private final FieldMemory.Opening fields;
+    private boolean lackedRoom;
+    private long endedNs;
     private int localAttempts;
     private long triedLocalNs;
     private String localTrouble = "";
@@ -119,6 +129,7 @@ final class Recovery {
         this.seeds = new SplittableRandom(loop.random().nextLong());
         this.log = new LogCheck(loop, around.log(), lane, partition.shards());
         this.local = local;
+        this.fields = around.fields().new Opening();
         this.compares = local == Local.COMPARED;
         this.localAttempts = local == Local.FIRST ? LOCAL_ATTEMPTS : 0;
         this.triedLocalNs = loop.nowNs();
@@ -131,6 +142,16 @@ final class Recovery {
     }
 
     CompletableFuture<Opened> attempt() {
+        if (lackedRoom && !loop.hasElapsed(endedNs, ROOM_AGAIN)) {
+            return failedFuture(Failure.retryable(FieldMemory.NO_ROOM));
+        }
+        return fromNewerOrFirstSource().whenComplete((opened, error) -> {
+            lackedRoom = fields.end();
+            endedNs = loop.nowNs();
+        });
+    }
+
+    private CompletableFuture<Opened> fromNewerOrFirstSource() {
         CompletableFuture<Optional<Opened>> refreshed =
                 localAttempts > 0 ? peers.refresh().thenCompose(this::openBorrowed) : completedFuture(Optional.empty());
         return refreshed.thenCompose(newer -> newer.isPresent() ? completedFuture(newer.get()) : fromFirstSource());
@@ -157,7 +178,7 @@ final class Recovery {
         return onFiles(() -> {
                     CheckedFolder files = folder();
                     return IndexStore.exists(files)
-                            ? Optional.of(open(verified(files, state), state, null))
+                            ? Optional.of(open(verified(files, state), options(state, ANY_FIELDS), null))
                             : Optional.<Opened>empty();
                 })
                 .handle((opened, error) -> {
@@ -230,8 +251,8 @@ final class Recovery {
         // The sync brings the type of every field that those newer files can hold.
         return around.metadata()
                 .sync()
-                .thenCompose(state -> onFiles(() ->
-                                Optional.of(commit(newer, open(verified(newer.files(), state), state, null))))
+                .thenCompose(state -> onFiles(() -> Optional.of(
+                                commit(newer, open(verified(newer.files(), state), options(state, fields), null))))
                         .exceptionally(error -> {
                             LOG.warn(
                                     "a peer's files of partition {} do not open: {}",
@@ -289,18 +310,20 @@ final class Recovery {
                         .run(state, partition)
                         // It may have taken later snapshots, with fields that only a later state has.
                         .thenApply(seeded -> around.metadata().state())
-                        .thenCompose(later -> onFiles(() -> opened(IndexStore.regroup(files, options(later)), null))));
+                        .thenCompose(later ->
+                                onFiles(() -> opened(IndexStore.regroup(files, options(later, fields)), null))));
     }
 
     /** If the snapshot has moved past the local files, they first have to catch up again. */
     private CompletableFuture<Opened> comparedWith(ClusterState state, Snapshot snapshot) {
-        return onFiles(() -> open(verified(folder(), state), state, null)).thenCompose(own -> {
-            if (Lineage.of(own.store(), snapshot) != Lineage.DIFFERS) {
-                return completedFuture(own);
-            }
-            return fromSnapshot(state, snapshot, own.store())
-                    .whenComplete((opened, error) -> own.store().close());
-        });
+        return onFiles(() -> open(verified(folder(), state), options(state, ANY_FIELDS), null))
+                .thenCompose(own -> {
+                    if (Lineage.of(own.store(), snapshot) != Lineage.DIFFERS) {
+                        return completedFuture(own);
+                    }
+                    return fromSnapshot(state, snapshot, own.store())
+                            .whenComplete((opened, error) -> own.store().close());
+                });
     }
 
     /** @param own null unless what it has beyond the snapshot is to be kept */
@@ -328,7 +351,7 @@ final class Recovery {
     private Opened openDownloaded(CheckedFolder files, ClusterState state, Snapshot snapshot) throws IOException {
         Opened opened;
         try {
-            opened = open(verified(files, state), state, null);
+            opened = open(verified(files, state), options(state, fields), null);
         } catch (IOException | RuntimeException trouble) {
             for (String name : files.listAll()) {
                 if (!name.equals(IndexWriter.WRITE_LOCK_NAME)) {
@@ -378,7 +401,7 @@ final class Recovery {
         return onFiles(() -> {
             CheckedFolder files = folder();
             IndexFiles.keepOnly(files, Set.of());
-            return open(files, state, passedOver);
+            return open(files, options(state, ANY_FIELDS), passedOver);
         });
     }
 
@@ -404,9 +427,9 @@ final class Recovery {
         return files;
     }
 
-    private Opened open(CheckedFolder files, ClusterState state, @Nullable String passedOver) throws IOException {
+    private Opened open(CheckedFolder files, StoreOptions options, @Nullable String passedOver) throws IOException {
         try {
-            return opened(IndexStore.open(files, options(state)), passedOver);
+            return opened(IndexStore.open(files, options), passedOver);
         } catch (IOException | RuntimeException trouble) {
             IOException damage = files.damage();
             if (damage != null) {
@@ -420,7 +443,7 @@ final class Recovery {
         return new Opened(store, new Applier(partition, store, around.mappings()), passedOver);
     }
 
-    private StoreOptions options(ClusterState state) {
+    private StoreOptions options(ClusterState state, IOConsumer<Integer> admitFields) {
         // A write's outcome must not depend on the layout, so a shard has the same room in every partition.
         long mostInShard = StoreOptions.MOST_DOCUMENTS / Math.min(state.shards().size(), MOST_SHARES);
         return new StoreOptions(
@@ -431,7 +454,8 @@ final class Recovery {
                 2 * bufferBytes,
                 around.tuning().changedBytes(bufferBytes),
                 around.fields().mostFieldsInMerge(),
-                mostInShard * partition.shards().size());
+                mostInShard * partition.shards().size(),
+                admitFields);
     }
 
     /** Files that are sound one by one, but do not belong together, can make Lucene throw anything. */

@@ -3,6 +3,9 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.cluster.Layout;
+import dev.shardlog.cluster.LayoutCommand;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
 import java.time.Duration;
@@ -132,6 +135,28 @@ class FieldMemoryTest {
             rig.refresh("t-0");
             assertThat(rig.count("t-0", OAK)).isEqualTo(1 + n);
         }
+    }
+
+    @Test
+    void aSplitWhoseFieldsDoNotFitWaitsUntilThereIsRoom() {
+        Rig rig = new Rig(1, 2, 1, 1, 1);
+        rig.tuning = tuning(LITTLE_BYTES);
+        rig.startAll().appendAll(writes(0, 1, "a", 1));
+        rig.appendAll(writes(1, 2, "a", 1000));
+        rig.refresh("t-1");
+        rig.awaitCleanup();
+        Layout split = rig.state.layout().resizedTo(2);
+        rig.commit(new LayoutCommand.Rearrange(split.withNext(split.next().stream()
+                .map(child -> new Partition(child.id(), child.shards(), List.of("indexer-1")))
+                .toList())));
+
+        rig.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(note(rig).waitingFor()).contains("waits for memory");
+        assertThat(rig.count("t-*", OAK)).isEqualTo(2);
+        rig.await(rig.indexes.delete("t-1", false));
+        rig.awaitReady();
+        assertThat(note(rig).copies()).hasSize(3);
     }
 
     @Test

@@ -11,6 +11,7 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOConsumer;
 
 /**
  * Writes a partition's checkpoints, one at a time, and reads them back into its table. For each segment, a checkpoint adds a
@@ -118,7 +119,12 @@ final class Checkpoints {
     }
 
     /** What {@link #restore} fills. */
-    record Target(SegmentBuilder builder, ShownDocuments shown, PendingDocuments pending, RestoredRows rows) {}
+    record Target(
+            SegmentBuilder builder,
+            ShownDocuments shown,
+            PendingDocuments pending,
+            RestoredRows rows,
+            IOConsumer<Integer> admitFields) {}
 
     /**
      * Adds some of a checkpoint's shards to a table that lacks them.
@@ -135,6 +141,7 @@ final class Checkpoints {
             TableSegment segment = target.shown().withId(part.id());
             if (segment == null) {
                 segment = target.shown().add(target.builder().open(part.id(), part.files()));
+                target.admitFields().accept(segment.stored.fields());
             }
             segment.installed = Math.max(segment.installed, part.installed());
             FixedBitSet live = part.live();

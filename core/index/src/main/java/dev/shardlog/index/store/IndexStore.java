@@ -188,7 +188,12 @@ public final class IndexStore {
         // A partition's parents are still open on this node. Its own checkpoint may be a little over the budget.
         shown.limitChanges(whole ? options.changedBytes() + options.changedBytes() / 4 : options.changedBytes() / 4);
         RestoredRows rows = new RestoredRows(table, shown, this::relieveAtOnce);
-        checkpoints.restore(checkpoint, name, shards, new Checkpoints.Target(builder, shown, pending, rows), whole);
+        checkpoints.restore(
+                checkpoint,
+                name,
+                shards,
+                new Checkpoints.Target(builder, shown, pending, rows, options.admitFields()),
+                whole);
         rows.finish();
         shown.limitChanges(options.changedBytes());
         checkpoint.shards().forEach((shard, saved) -> {

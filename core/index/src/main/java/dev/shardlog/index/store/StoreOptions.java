@@ -3,6 +3,7 @@ package dev.shardlog.index.store;
 import dev.shardlog.documents.mapping.Mapping;
 import java.util.List;
 import java.util.function.Function;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param changedBytes the heap for rows that have changed since they were indexed, and for their columns
  * @param mostFieldsInMerge how many Lucene fields the heap has room to write at once
  * @param mostDocuments in equal shares for the shards
+ * @param admitFields hears how many each segment of a checkpoint has as it opens, and throws if the heap has no room for more
  */
 public record StoreOptions(
         String clusterId,
@@ -24,11 +26,34 @@ public record StoreOptions(
         long pendingBytes,
         long changedBytes,
         long mostFieldsInMerge,
-        long mostDocuments) {
+        long mostDocuments,
+        IOConsumer<Integer> admitFields) {
     /** A search numbers the documents of its segments with 31 bits, and some of them are dead. */
     public static final long MOST_DOCUMENTS = 1_000_000_000;
 
     private static final long LEAST_BATCH_BYTES = 16 << 20;
+
+    /** For a store that opens whatever its fields. */
+    public StoreOptions(
+            String clusterId,
+            List<Integer> shards,
+            Function<String, @Nullable Mapping> mappings,
+            long seed,
+            long pendingBytes,
+            long changedBytes,
+            long mostFieldsInMerge,
+            long mostDocuments) {
+        this(
+                clusterId,
+                shards,
+                mappings,
+                seed,
+                pendingBytes,
+                changedBytes,
+                mostFieldsInMerge,
+                mostDocuments,
+                fields -> {});
+    }
 
     /** The heap for the words and values of all the documents that a refresh indexes at once. */
     public long batchBytes() {
