@@ -19,13 +19,15 @@ No wait is for memory that only the waiter could free: every user has a floor, m
 **Wrong guesses.** Having writes wait until a merge frees the columns: the next few load them again, so a large catalog would stall. A pool of three quarters: the serial collector's old generation is two thirds,
 and it took a third of the node's time. Compacting fields only when a batch is refused: 60,000 fields then stayed at 166,000 copies, and squeezed all else.
 
-**Tests.** `IndexerMemoryTest` replaces the test that added up the limits, which still overlap by design; it adds up what is held under every kind of load. `StoreMemoryTest`, and six more seeds of `StoreModelTest`.
+**Tests.** `IndexerMemoryTest` replaces the test that added up the limits, which still overlap by design; it adds up what cannot give way, and what is held under every kind of load. `StoreMemoryTest`, and six more seeds of `StoreModelTest`.
 The scrubber has no test but the case with the full disk.
 
 **On real processes.** One indexer took changes of every price and keyword, a backlog of dense text, wide indexes, large pages, facets and large bulks at once. Before, it ran out of heap at 512 MB.
+With the fix it lived, and caught up, at 512 MB (serial collector) and at 1 GB (ZGC). At 2 GB (G1) it lived in both runs, but had not caught up 500 s after the load, on four cores that builds shared. Most large requests got 429 or 503 meanwhile.
 
 **Cost.** Changes have 30% of the heap in place of a third, and less beside many fields; past that, one costs what new text does. On a busy indexer with a small heap, large requests get 429 sooner.
 Pages of the log are half as large. Speed was not measured.
 
 **Left.** An indexer opens its own files whatever their fields, so it should not be restarted with a much smaller heap. The pool goes by estimates, and the last third of the heap is for what it does not count: a merge's copy of one column, terms' indexes, snapshots in transit and idle connections.
-One bulk always fits, and one document of 90,000 fields is indexed whatever the pool has, so on a small heap those at once could still be too much.
+The pool can be overdrawn, since merges, HTTP bodies, one bulk and one document of 90,000 fields do not wait for it. The indexer's own part of that is less than the heap. With its gateway's,
+it is more: fields at their limit, a wide merge and full HTTP buffers at one moment could still be too much. That has not been seen.

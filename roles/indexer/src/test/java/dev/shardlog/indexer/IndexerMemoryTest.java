@@ -31,6 +31,19 @@ class IndexerMemoryTest {
                 "{\"price\":{\"type\":\"long\"},\"fits\":{\"type\":\"keyword\"},\"about\":{\"type\":\"text\"}}");
     }
 
+    /** Whatever else it holds waits, is refused, or is indexed again while the pool is full. */
+    @Test
+    void whatCannotGiveWayAddsUpToLessThanTheHeap() {
+        IndexerTuning tuning = rig.tuning;
+        long floors = tuning.poolBytes() - pool.freeBytes();
+        long pagesOutcomesAndSources = tuning.bufferBytes() * (3 + 2 + 4) / 4;
+
+        assertThat(floors + tuning.fieldBytes() + tuning.changedBytes() / 16 + pagesOutcomesAndSources)
+                .as("the budgets together")
+                .isLessThan(HEAP);
+        assertThat(tuning.poolBytes()).isLessThanOrEqualTo(HEAP * 2 / 3);
+    }
+
     @Test
     void everyKindOfLoadAtOnceFitsTheHeapAndGetsDone() {
         String fits = "{\"price\":1,\"fits\":\"" + "x".repeat(1500) + "\"}";
@@ -48,7 +61,8 @@ class IndexerMemoryTest {
         write(PRODUCTS, n -> Write.set("shop", "id-" + n, "{\"price\":3}"));
         runUntilApplied();
 
-        assertThat(mostHeld).as("the budgets together").isBetween(HEAP / 2, HEAP);
+        // Merges, and a refresh that runs alone, overdraw the pool.
+        assertThat(mostHeld).as("the budgets together").isBetween(HEAP / 2, rig.tuning.poolBytes() * 5 / 4);
         rig.refresh("shop");
         assertThat(rig.count("shop", "{\"term\":{\"price\":3}}")).isEqualTo(PRODUCTS);
         assertThat(rig.count("shop,wide-*", ALL)).isEqualTo(PRODUCTS + 1260);

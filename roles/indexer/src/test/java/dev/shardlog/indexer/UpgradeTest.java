@@ -83,10 +83,7 @@ class UpgradeTest {
                 String json = n / replicas == 1 ? "{}" : n % replicas == replica ? "{\"kept\":true}" : "skipped";
                 log.add(new LogRecord(n, 0, Write.upsert("shop", "id-" + id, json), LogRecord.FIRST_RULES));
             }
-            rig.restart(names.get(replica), new MemoryFolders());
-            rig.world.runFor(Duration.ofSeconds(4));
-            rig.nodes.get(names.get(replica)).kill();
-            Stores.rewriteAsOldRelease(rig, rig.disks.get(names.get(replica)).open(0));
+            saveAsOldRelease(rig, names.get(replica));
         }
         names.forEach(name -> rig.commit(new ConsumerCommand.Pass(name, 0, Map.of(0, (long) log.size()))));
         upgraded.set(true);
@@ -105,6 +102,57 @@ class UpgradeTest {
         assertThat(rig.count("shop", "{\"term\":{\"kept\":true}}")).isEqualTo(2L * replicas);
         assertThat(rig.count("shop", "{\"match_all\":{}}")).isEqualTo(2L * replicas + (writing ? 600 : 0));
         assertThat(rig.await(rig.client.digest(0)).get("agree").booleanValue()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void afterTheSameLastWriteTheCopyThatSkippedNothingWins(int skipper) throws IOException {
+        Rig rig = upgradedAfterOneSkipped(skipper, Write.set("shop", "id-0", "{\"stock\":0}"));
+
+        assertThat(rig.get("shop", "id-0").get("_source")).isEqualTo(Rig.JSON.readTree("{\"price\":7,\"stock\":0}"));
+        assertThat(rig.count("shop", "{\"term\":{\"price\":7}}")).isOne();
+    }
+
+    /** The files are the same if the other replica had skipped the document's creation, and nobody deleted it. */
+    @Test
+    @KnownBug(id = "loss-26", failsWith = "a document whose delete had got 200")
+    void aDeleteThatHeldOnOnlyOneReplicaStaysDone() throws IOException {
+        Rig rig = upgradedAfterOneSkipped(1, new Write(Op.DELETE, "shop", "id-0", new byte[0], ifSeqNo(1)));
+
+        assertThat(rig.document("shop", "id-0"))
+                .as("a document whose delete had got 200")
+                .isNull();
+    }
+
+    /** One of two replicas has skipped the second upsert of a document, both have had a last write, and the log is cleaned up. */
+    private static Rig upgradedAfterOneSkipped(int skipper, Write last) throws IOException {
+        Rig rig = new Rig(1, 1, 2);
+        List<LogRecord> log = rig.log.getFirst();
+        rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
+        AtomicBoolean upgraded = new AtomicBoolean();
+        rig.bucket.refuse(call -> !upgraded.get());
+        for (int replica = 1; replica <= 2; replica++) {
+            log.clear();
+            log.add(record(0, "{}"));
+            Write priced = Write.upsert("shop", "id-0", replica == skipper ? "skipped" : "{\"price\":7}");
+            log.add(new LogRecord(1, 0, priced, LogRecord.FIRST_RULES));
+            log.add(new LogRecord(2, 0, last, LogRecord.FIRST_RULES));
+            saveAsOldRelease(rig, "indexer-" + replica);
+        }
+        List<String> names = List.of("indexer-1", "indexer-2");
+        names.forEach(name -> rig.commit(new ConsumerCommand.Pass(name, 0, Map.of(0, 3L))));
+        upgraded.set(true);
+        names.forEach(name -> rig.restart(name, rig.disks.get(name)));
+        rig.world.runFor(Duration.ofMinutes(1));
+        assertThat(rig.await(rig.client.digest(0)).get("agree").booleanValue()).isTrue();
+        return rig;
+    }
+
+    private static void saveAsOldRelease(Rig rig, String name) throws IOException {
+        rig.restart(name, new MemoryFolders());
+        rig.world.runFor(Duration.ofSeconds(4));
+        rig.nodes.get(name).kill();
+        Stores.rewriteAsOldRelease(rig, rig.disks.get(name).open(0));
     }
 
     @Test

@@ -16,7 +16,7 @@ record Migration(IndexStore store, StoreOptions options) {
     }
 
     /**
-     * Takes the documents whose last write the store has skipped, from a copy that is no less far. Returns whether there were any.
+     * Takes the documents of which the store has skipped a write, from a copy that is no less far. Returns whether there were any.
      * A later write is still to be applied here.
      */
     boolean takeSkipped(TableCopy other) throws IOException {
@@ -26,7 +26,10 @@ record Migration(IndexStore store, StoreOptions options) {
             other.forEach(options.shards().get(slot), (row, text) -> {
                 if (row.seqNo() < position && options.mappings().apply(row.scope()) != null) {
                     StoredDocument own = store.documents().locate(row.scope(), row.id());
-                    if (own == null || own.seqNo() < row.seqNo()) {
+                    // After the same last write, the higher version has skipped fewer before it.
+                    if (own == null
+                            || own.seqNo() < row.seqNo()
+                            || (own.seqNo() == row.seqNo() && own.version() < row.version())) {
                         put(row.shard(), row.scope(), row.with(text));
                         found[0] = true;
                     }
