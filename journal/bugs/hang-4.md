@@ -9,7 +9,7 @@
 **Cause.** No trim passes a shard's newest checkpoint. A new one needs a roll, which a full backend refuses.
 
 **Fix.** A shard that is due to roll, on a full backend and with nowhere else to go, stores a segment of nothing but its checkpoint in the space that the backend keeps back (`Backend.storeInReserve`). Only then does it cut to it
-(`ReserveCuts`), so a backend that is dead and not full changes nothing. Writes that wait stay in the writer. A takeover no longer waits for a home when the brokers are only full.
+(`ReserveCuts`), so a backend that is dead and not full changes nothing. Writes that wait stay in the writer. A takeover no longer waits for a home when the brokers are only full. Fences and labels may use the reserve too, since a restarted service needs both first.
 
 **Options not taken.** Trimming without a checkpoint needs no space, but a writer that died just then would lose its producers. Refusing writes earlier, in the writer, does not help a disk that something else has filled.
 

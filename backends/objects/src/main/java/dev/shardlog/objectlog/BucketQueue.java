@@ -48,6 +48,11 @@ final class BucketQueue implements Bucket {
     }
 
     @Override
+    public CompletableFuture<Done> putInReserve(String key, byte[] contents) {
+        return submit(() -> bucket.putInReserve(key, contents));
+    }
+
+    @Override
     public CompletableFuture<Optional<byte[]>> get(String key) {
         return submit(() -> bucket.get(key));
     }

@@ -31,7 +31,7 @@ final class Fences {
     }
 
     CompletableFuture<Done> raise(long incarnation) {
-        return store.put(Keys.fence(incarnation), CONTENTS)
+        return store.putInReserve(Keys.fence(incarnation), CONTENTS)
                 .thenCombine(registry.fence(incarnation), (one, other) -> Done.DONE);
     }
 

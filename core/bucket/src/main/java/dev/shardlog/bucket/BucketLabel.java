@@ -70,7 +70,7 @@ final class BucketLabel {
                     ? Done.now()
                     : isPresent()
                             .thenCompose(present -> present
-                                    ? bucket.put(PREFIX + proposal, CONTENTS)
+                                    ? bucket.putInReserve(PREFIX + proposal, CONTENTS)
                                     : failedFuture(Failure.retryable("it lacks its label")));
         }
         return prepared;

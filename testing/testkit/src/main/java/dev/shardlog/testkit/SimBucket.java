@@ -121,7 +121,7 @@ public final class SimBucket {
         this.speed = speed;
     }
 
-    /** While it holds so much, it refuses the object log's uploads, as the bundled store does, except those for the reserve. */
+    /** While it holds so much, it refuses every put but those for the reserve, as the bundled store does. */
     public void setCapacity(long bytes) {
         capacityBytes = bytes;
     }
@@ -286,7 +286,6 @@ public final class SimBucket {
         @Override
         public CompletableFuture<Done> put(String key, byte[] contents) {
             if (capacityBytes < Long.MAX_VALUE
-                    && key.startsWith("log/shared/")
                     && storedBytes() + contents.length > capacityBytes) {
                 return node.sleep(Duration.ofMillis(2)).thenApply(woken -> {
                     throw new Failure(Failure.Kind.OVERLOADED, "the store is full");
