@@ -285,8 +285,7 @@ public final class SimBucket {
 
         @Override
         public CompletableFuture<Done> put(String key, byte[] contents) {
-            if (capacityBytes < Long.MAX_VALUE
-                    && storedBytes() + contents.length > capacityBytes) {
+            if (capacityBytes < Long.MAX_VALUE && storedBytes() + contents.length > capacityBytes) {
                 return node.sleep(Duration.ofMillis(2)).thenApply(woken -> {
                     throw new Failure(Failure.Kind.OVERLOADED, "the store is full");
                 });
