@@ -209,6 +209,17 @@ final class CsvColumn {
         write(cell, type(false), out);
     }
 
+    /** Writes a cell as the type that gave the index its field, which rows that are left out now may have decided. */
+    void writeAsMapped(String cell, JsonGenerator out) {
+        Type type = type(false);
+        if (mapped == FieldType.TEXT) {
+            type = Type.TEXT;
+        } else if (mapped == FieldType.DOUBLE && type == Type.WHOLE_NUMBER) {
+            type = Type.DECIMAL;
+        }
+        write(cell, type, out);
+    }
+
     private Type typeAlone(String cell) {
         String value = cell.strip();
         if (WHOLE.matcher(value).matches()) {

@@ -42,7 +42,7 @@ final class CsvRows {
         }
         nameColumns(header);
         StrayQuotes strayQuotes = new StrayQuotes(layout.delimiter(), columns.size());
-        forEachDataRow(header, row -> {
+        forEachDataRow(header, () -> {}, row -> {
             strayQuotes.observe(row);
             Row previous = last;
             last = row;
@@ -67,7 +67,7 @@ final class CsvRows {
                 documents.note(caveat);
             }
         }
-        forEachDataRow(header, this::convert);
+        forEachDataRow(header, documents::skipRepeatedHeader, this::convert);
     }
 
     private void nameColumns(Row header) {
@@ -101,10 +101,15 @@ final class CsvRows {
     }
 
     /** Files that were joined end to end repeat their header. */
-    private void forEachDataRow(Row header, Consumer<Row> action) throws IOException {
+    private void forEachDataRow(Row header, Runnable onRepeat, Consumer<Row> action) throws IOException {
         try (Reader text = file.open()) {
             CsvCells.forEachRow(text, layout.delimiter(), layout.quotes(), layout.padded(), row -> {
-                if (row.line() > header.line() && !repeats(row, header)) {
+                if (row.line() <= header.line()) {
+                    return;
+                }
+                if (repeats(row, header)) {
+                    onRepeat.run();
+                } else {
                     action.accept(row);
                 }
             });
@@ -189,7 +194,7 @@ final class CsvRows {
             });
         }
         documents.finish(
-                row.line(), () -> encode(row, CsvColumn::writeAlone), () -> encode(row, CsvColumn::writeByColumn));
+                row.line(), () -> encode(row, CsvColumn::writeAlone), () -> List.of(encode(row, CsvColumn::writeByColumn), encode(row, CsvColumn::writeAsMapped)));
     }
 
     private interface CellWriter {

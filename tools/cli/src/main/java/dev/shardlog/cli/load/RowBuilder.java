@@ -1,5 +1,7 @@
 package dev.shardlog.cli.load;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -27,6 +29,7 @@ final class RowBuilder {
     private final MessageDigest sha256 = Bytes.newSha256();
     private final ByteArrayOutputStream json = new ByteArrayOutputStream();
     private long rows;
+    private long repeatedHeaders;
     private @Nullable String id;
     private @Nullable String problem;
     private @Nullable String unfitIdField;
@@ -112,15 +115,15 @@ final class RowBuilder {
     }
 
     void finish(long line) {
-        finish(line, json::toByteArray, json::toByteArray);
+        finish(line, json::toByteArray, () -> List.of(json.toByteArray()));
     }
 
     /**
      * @param content gives what a derived id is made from, which must depend on this row alone
-     * @param former gives what releases up to 0.3.0 made it from, with the row's place. That document must go, or the
+     * @param former gives what releases up to 0.3.0 may have made it from, with the row's place. That document must go, or the
      *     row is there twice
      */
-    void finish(long line, Supplier<byte[]> content, Supplier<byte[]> former) {
+    void finish(long line, Supplier<byte[]> content, Supplier<List<byte[]>> former) {
         if (unfitIdField != null) {
             spoil("its id, '" + unfitIdField + "', is neither text nor a number");
         }
@@ -134,8 +137,16 @@ final class RowBuilder {
         rows++;
         sink.document(line, id == null ? derivedId(line, content.get()) : id, json.toByteArray());
         if (id == null && mayBeLoaded) {
-            sink.superseded(line, idOf(rows, former.get()));
+            former.get().stream()
+                    .flatMap(bytes -> Stream.of(rows, rows + repeatedHeaders).map(place -> idOf(place, bytes)))
+                    .distinct()
+                    .forEach(formerId -> sink.superseded(line, formerId));
         }
+    }
+
+    /** Releases up to 0.3.0 counted it as a row if it had a byte-order mark. */
+    void skipRepeatedHeader() {
+        repeatedHeaders++;
     }
 
     void reject(long line, String reason) {

@@ -247,12 +247,26 @@ class MisreadingTest implements RowSink {
     void aRowReplacesTheDocumentThatAnEarlierReleaseMadeOfIt() throws IOException {
         mapped = Map.of("price", Field.DYNAMIC_DOUBLE);
         read("f.csv", "price\n24\n24.5\n");
+        assertThat(rows).hasSize(4).startsWith("{'price':24.0}", superseding(1, "{'price':24.0}"), "{'price':24.5}");
+    }
+
+    private static String superseding(long row, String document) {
         MessageDigest former = Bytes.newSha256();
         former.update("f.csv".getBytes(UTF_8));
-        former.update(ByteBuffer.allocate(Long.BYTES).putLong(0, 1));
-        String id = Base64.getUrlEncoder()
-                .encodeToString(Arrays.copyOf(former.digest("{\"price\":24.0}".getBytes(UTF_8)), 15));
-        assertThat(rows).hasSize(4).startsWith("{'price':24.0}", "supersedes " + id, "{'price':24.5}");
+        former.update(ByteBuffer.allocate(Long.BYTES).putLong(0, row));
+        byte[] digest = former.digest(document.replace('\'', '"').getBytes(UTF_8));
+        return "supersedes " + Base64.getUrlEncoder().encodeToString(Arrays.copyOf(digest, 15));
+    }
+
+    @Test
+    void alsoIfThatReleaseReadARowWhichIsLeftOutNow() throws IOException {
+        mapped = Map.of("article", Field.DYNAMIC_TEXT, "stock", Field.DYNAMIC_DOUBLE);
+        read("f.csv", "article,stock\n1000,1\n1001,2\nTotal,3.0\n");
+        assertThat(rows).contains(superseding(2, "{'article':'1001','stock':2.0}"));
+
+        mapped = Map.of("name", Field.DYNAMIC_TEXT, "stock", Field.DYNAMIC_TEXT);
+        read("f.csv", "\uFEFFname,stock\nPot,1\n\uFEFFname,stock\nPan,2\n");
+        assertThat(rows).contains(superseding(1, "{'name':'Pot','stock':'1'}"), superseding(3, "{'name':'Pan','stock':'2'}"));
     }
 
     @Test
