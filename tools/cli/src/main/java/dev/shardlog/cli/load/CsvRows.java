@@ -194,7 +194,9 @@ final class CsvRows {
             });
         }
         documents.finish(
-                row.line(), () -> encode(row, CsvColumn::writeAlone), () -> List.of(encode(row, CsvColumn::writeByColumn), encode(row, CsvColumn::writeAsMapped)));
+                row.line(),
+                () -> encode(row, CsvColumn::writeAlone),
+                () -> List.of(encode(row, CsvColumn::writeByColumn), encode(row, CsvColumn::writeAsMapped)));
     }
 
     private interface CellWriter {

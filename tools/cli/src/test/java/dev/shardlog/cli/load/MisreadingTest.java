@@ -266,7 +266,8 @@ class MisreadingTest implements RowSink {
 
         mapped = Map.of("name", Field.DYNAMIC_TEXT, "stock", Field.DYNAMIC_TEXT);
         read("f.csv", "\uFEFFname,stock\nPot,1\n\uFEFFname,stock\nPan,2\n");
-        assertThat(rows).contains(superseding(1, "{'name':'Pot','stock':'1'}"), superseding(3, "{'name':'Pan','stock':'2'}"));
+        assertThat(rows)
+                .contains(superseding(1, "{'name':'Pot','stock':'1'}"), superseding(3, "{'name':'Pan','stock':'2'}"));
     }
 
     @Test
