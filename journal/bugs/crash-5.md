@@ -15,6 +15,7 @@ The windows of known pipelines grow too, so a writer that is over its budget tak
 
 **The first fix missed a path,** which a new tester found. Keys could take the room that was kept for a failover, and on a heap of 256 MiB half was too much beside the cache, so the heir still died.
 That room is now kept from both (`idempotencyKeysLeaveThatRoomToo`), and the budget leaves 192 MiB for the rest, down to a quarter of the heap.
+The tester also saw that one dead writer lifted every other's limit; they now take only its share. Packing and sweeping take turns too, since all shards were due at once and could stall the loop; that has no test.
 
 **Rejected.** Forgetting early would be safe and kinder to new producers, but weakens the promise of 16,384. Reading idle producers back from the log on demand would make a cut need its old backend.
 

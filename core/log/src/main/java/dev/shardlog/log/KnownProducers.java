@@ -78,17 +78,18 @@ final class KnownProducers {
         return active.entrySet();
     }
 
-    /** Packs once the objects have grown by so much, and by an eighth of what is packed. Otherwise it is cheap. */
-    void packIfDue(long released, long leastBytes) {
+    /** Packs once the objects have grown by so much, and by an eighth of what is packed. Returns whether it has. */
+    boolean packIfDue(long released, long leastBytes) {
         long allowance = Math.max(leastBytes, packed.heapBytes() / 8);
+        boolean isDue = activeBytesWhenPacked > allowance && released >= pendingUntil;
         if (activeBytes - activeBytesWhenPacked > allowance) {
             countActive();
-            if (activeBytes - activeBytesWhenPacked > allowance / 2) {
-                pack(released);
-            }
-        } else if (activeBytesWhenPacked > allowance && released >= pendingUntil) {
+            isDue |= activeBytes - activeBytesWhenPacked > allowance / 2;
+        }
+        if (isDue) {
             pack(released);
         }
+        return isDue;
     }
 
     /** Packs the producers that have nothing pending, and frees the room of removed ones. */

@@ -245,19 +245,21 @@ final class ProducerTable {
         return producerBytes() + keys.heapBytes();
     }
 
-    /** Keeps the table within its limits. It is cheap unless there is something to do. */
-    void tidy(long released, Now now) {
+    /** Keeps the table within its limits. It is cheap unless it sweeps, and returns whether it has. */
+    boolean tidy(long released, Now now) {
         keys.expire(now);
         if (hasManyProducers()
                 || addedSinceSweep > tuning.receipts() / 4
                 || now.shardMicros() - lastSweepMicros > SWEEP_EVERY_MICROS) {
             sweep(released, now);
+            return true;
         }
+        return false;
     }
 
     /** See {@link KnownProducers#packIfDue}. */
-    void pack(long released, long leastBytes) {
-        histories.packIfDue(released, leastBytes);
+    boolean pack(long released, long leastBytes) {
+        return histories.packIfDue(released, leastBytes);
     }
 
     private boolean hasManyProducers() {

@@ -188,14 +188,14 @@ public final class ShardLog {
         queue.sent(batch);
     }
 
-    /** Call now and then, so that the producer table stays within its limit. */
-    public void tidy() {
-        producers.tidy(tail(), clock.now());
+    /** Call now and then, so that the producer table stays within its limit. Returns whether it went through the table. */
+    public boolean tidy() {
+        return producers.tidy(tail(), clock.now());
     }
 
-    /** Call now and then, so that little more than {@code slackBytes} goes to producers that are not packed. */
-    public void pack(long slackBytes) {
-        producers.pack(tail(), slackBytes);
+    /** Call now and then, so that little more than {@code slackBytes} goes to producers that are not packed. Returns whether it packed. */
+    public boolean pack(long slackBytes) {
+        return producers.pack(tail(), slackBytes);
     }
 
     /** A producer's last entry, or null until that is released. */

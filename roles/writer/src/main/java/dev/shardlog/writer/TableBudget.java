@@ -26,7 +26,18 @@ import java.util.Map;
  * </table>
  */
 final class TableBudget {
-    private record Limits(int producerParts, int keyParts, int newcomerParts) {}
+    private record Limits(double producerParts, double keyParts, double newcomerParts) {
+        /** The writers that run take the parts of those that are down, so the cluster as a whole holds no more than before. */
+        Limits withSharesOf(double writers) {
+            return new Limits(
+                    Math.min(ALONE.producerParts, writers * producerParts),
+                    Math.min(ALONE.keyParts, writers * keyParts),
+                    Math.min(ALONE.newcomerParts, writers * newcomerParts));
+        }
+    }
+
+    /** Evenly loaded shards are all due at once, so one turn of the loop packs or sweeps tables of only about this size. */
+    static final long WORK_BYTES = 4 << 20;
 
     private static final int PARTS = 32;
     private static final Limits ALONE = new Limits(27, 29, 30);
@@ -59,17 +70,16 @@ final class TableBudget {
         List<Member> writers = state.members(Role.WRITER).stream()
                 .filter(writer -> !state.hasLeft(writer.name()) && !state.isLeaving(writer.name()))
                 .toList();
-        // Once a writer is down, the room that was kept for its shards is in use.
-        boolean mayInherit = writers.size() > 1
-                && writers.stream().allMatch(Member::up)
-                && shards.all().size() < state.shards().size();
-        limits = mayInherit ? AS_AN_HEIR : ALONE;
+        long running = writers.stream().filter(Member::up).count();
+        boolean mayInherit = running > 1 && shards.all().size() < state.shards().size();
+        limits = mayInherit ? AS_AN_HEIR.withSharesOf((double) writers.size() / running) : ALONE;
+        long packableBytes = WORK_BYTES;
         producerBytes = 0;
         usedBytes = 0;
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.log();
-            if (log != null) {
-                log.pack(Math.min(SLACK_BYTES, partBytes / shards.all().size()));
+            if (log != null && packableBytes > 0 && log.pack(Math.min(SLACK_BYTES, partBytes / shards.all().size()))) {
+                packableBytes -= log.producerBytes();
             }
             producerBytes += log == null ? 0 : log.producerBytes();
             usedBytes += log == null ? shard.claimedBytes : log.tableBytes();

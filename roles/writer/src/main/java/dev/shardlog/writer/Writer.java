@@ -173,10 +173,13 @@ public final class Writer {
     }
 
     private void steer() {
+        long sweptBytes = 0;
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.writableLog();
             if (log != null) {
-                log.tidy();
+                if (sweptBytes < TableBudget.WORK_BYTES && log.tidy()) {
+                    sweptBytes += log.producerBytes();
+                }
                 shard.meter = meters.of(log.segment().backend());
             }
         }

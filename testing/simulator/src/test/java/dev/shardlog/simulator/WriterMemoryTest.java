@@ -29,6 +29,10 @@ class WriterMemoryTest {
         scene.cluster.limitTables(BUDGET_BYTES);
         WRITERS.forEach(scene.cluster::reboot);
         scene.cluster.awaitGreen();
+        runJobsUntilNoneIsTaken();
+    }
+
+    private void runJobsUntilNoneIsTaken() {
         for (int before = -1; before < jobs.size(); scene.runMillis(1500)) {
             before = jobs.size();
             for (int job = 0; job < 10 * SHARDS; job++) {
@@ -52,7 +56,12 @@ class WriterMemoryTest {
         scene.cluster.node("writer-3").kill();
 
         assertEveryJobIsRemembered();
-        scene.call(0).await();
+        ProducerId ofAnotherGateway = ProducerId.issue(scene.app);
+        scene.new Call(ofAnotherGateway, ofAnotherGateway.issuedMicros(), 0).await();
+        runJobsUntilNoneIsTaken();
+        assertThat(condition("writer-1").figures().get("producer_table_bytes"))
+                .as("the tables of a writer that has half of a dead one's share")
+                .isLessThan(BUDGET_BYTES * 3 / 4);
     }
 
     @Test
