@@ -78,7 +78,9 @@ final class TableBudget {
         usedBytes = 0;
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.log();
-            if (log != null && packableBytes > 0 && log.pack(Math.min(SLACK_BYTES, partBytes / shards.all().size()))) {
+            if (log != null
+                    && packableBytes > 0
+                    && log.pack(Math.min(SLACK_BYTES, partBytes / shards.all().size()))) {
                 packableBytes -= log.producerBytes();
             }
             producerBytes += log == null ? 0 : log.producerBytes();
