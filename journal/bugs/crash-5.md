@@ -23,6 +23,6 @@ The tester also saw that one dead writer lifted every other's limit; they now ta
 On real processes with 30,000 jobs, the first 3,800 were taken. A failover, a restart, a switch and a fallback then stopped no node, and every resend got its first acks.
 That heir had no room left for a new producer, so the limit was lowered by a fourteenth.
 
-**Cost.** At the budget, new producers get 429 until old ones have been idle for a day, or a writer is added. That is about where the old writer died with no failover at all. Speed was not measured.
+**Cost.** At the budget, new producers get 429 until old ones have been idle for a day, or a writer is added. That is about where the old writer died with no failover at all. Keys have a lower limit than before on a writer that may inherit, and on a small heap. Speed was not measured.
 
 **Left.** Room is kept for as many shards as the writer has. If more than half of the writers die while all are at their limit, some shards wait for another writer.

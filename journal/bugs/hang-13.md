@@ -12,7 +12,15 @@
 | A writer is cut off from both backends | 1.1 s | Unknown |
 
 A slow store is also left and rejoined again and again. One cause is mended: early second copies used up the credit, and left none for a batch that was really late (`Hedging.spend`).
-`StallTest.aSwitchToAStoreThatIsSlowFromItsFirstWriteDoesNotBounce` bounced in 7 of 60 seeds before and in none after; real stores were not tried. Slow metadata members pass the lead round. The brief's retry storm has not been run on this code.
+`StallTest.aSwitchToAStoreThatIsSlowFromItsFirstWriteDoesNotBounce` bounced in 7 of 60 seeds before and in none after; real stores were not tried. Slow metadata members pass the lead round.
+
+Two runs on four cores of a machine with a load of about 100 kept every promise about the data, and their switches converged, but **they failed their limits on waits**. Even without a fault the median wait was over 200 ms, so they
+show neither that the waits hold nor that they do not, and no cause was traced.
+
+| Run | Longest wait | Attempts for each write |
+|---|---|---|
+| The brief's three failures together, at 5,000 writes a second, with a stalled consumer for the indexer | 7.2 s | 1.17 |
+| `worst-day.json`, at a tenth of its rate and with two indexers | 0.9 to 7.9 s for its six events; five failed | 1.07 |
 
 **Tests.** In `AvailabilityTest`, `aWriterThatFreezesJustAfterJoiningLosesItsShardsWithinASecond` and `aWriterThatOnlyTheMetadataCanCallLosesItsShards` show the fixes.
 `aWriterWhoseAppendsAloneAreLostLosesItsShardsInTime` is expected to fail. No fix was tried for it: a shorter limit would also move the shards of a writer that only has a long queue.
