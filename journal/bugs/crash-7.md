@@ -11,7 +11,7 @@
 **Fix, of the reads.** A store fetches at most 32 MiB for large reads at a time, and refuses one that has queued for 5 s. Reads of up to 256 KiB do not queue.
 
 **Fix, of the tombstones.** When one store has been silent to all the others for 5 s, they reach a horizon among themselves, and let tombstones go. The absent one comes back with deleted objects although it is caught up,
-so a witness now outvotes it, in reads too, and also beside an old disk. `StoreReplica` has the rules that keep a witness true. The same goes for a store that is long in catching up. Behind one cut link, a store takes over the horizon of the peers that it reaches.
+so a witness now outvotes it, in reads too, and also beside an old disk. `StoreReplica` has the rules that keep a witness true. The same goes for a store that is long in catching up, and, since a tester (a model) showed them, for one whose disk hangs or that goes just as another returns. Behind one cut link, a store takes over the horizon of the peers that it reaches.
 
 **Option not taken.** Keeping tombstones on disk changes no protocol, but each lookup and listing would have to read them, and the disk would fill instead.
 
@@ -26,4 +26,4 @@ so a witness now outvotes it, in reads too, and also beside an old disk. `StoreR
 
 **Cost.** An absent store counts as an old disk: if both others also lose their inventories before it is back, deleted objects return as garbage. What the budgets cost large reads and compaction was not measured.
 
-**Left.** Tombstones still pile up while two processes of a larger store are away, when it takes few deletes anyway.
+**Left.** Tombstones still pile up while two processes of a larger store are away, when it takes few deletes anyway. They also do if a store goes just as another returns with a put that only it has, from the last moments before: only the absent one can judge that put.

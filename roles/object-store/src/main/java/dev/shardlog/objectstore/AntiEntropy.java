@@ -51,8 +51,11 @@ final class AntiEntropy {
     private String waitingFor = "catching up with the other object stores";
     private long nextFloor;
 
-    /** The node that passes have left out since the last complete one. No other may be, until its keys have been compared. */
+    /** The node that passes have last left out, since the last complete one. */
     private int lastLeftOut = NOBODY;
+
+    /** A node that is absent now may count on this one to take nothing up to here from the one that was absent before. */
+    private long promised;
 
     AntiEntropy(Loop loop, StorePeers peers, LocalObjects local, StoreReplica replica, StoreTuning tuning) {
         this.loop = loop;
@@ -88,25 +91,23 @@ final class AntiEntropy {
 
     private int nodeToLeaveOut() {
         int absent = watch.absentFor(tuning.absence());
-        return replica.isCaughtUp()
-                        && peers.count() > peers.quorum()
-                        && (lastLeftOut == NOBODY || lastLeftOut == absent)
-                ? absent
+        return replica.isCaughtUp() && peers.count() > peers.quorum() ? absent
                 : NOBODY;
     }
 
     private void startPass() {
         Pass pass = new Pass();
-        lastLeftOut = pass.without == NOBODY ? lastLeftOut : pass.without;
+        if (pass.without != NOBODY) {
+            promised = lastLeftOut == NOBODY || lastLeftOut == pass.without ? promised : replica.bar();
+            lastLeftOut = pass.without;
+        }
         Runnable compared = watch.beginComparison();
         loop.when(
                 pass.compareAfter("").thenCompose(done -> pass.finish()),
                 done -> {
                     replica.setCaughtUp();
                     if (pass.without == NOBODY) {
-                        compared.run();
-                    }
-                    lastLeftOut = pass.without;
+                        compared.run(); lastLeftOut = NOBODY; promised = 0; }
                     waitingFor = "";
                     replica.raiseFloor(nextFloor);
                     nextFloor = pass.clock;
@@ -228,7 +229,9 @@ final class AntiEntropy {
                         local.drop(own);
                     }
                 } else if (newest.newerThan(local.get(newest.key())) && (copiesAll || newest.version() <= reach)) {
-                    if (newest.live()) {
+                    if (newest.live() && without != NOBODY && newest.version() <= promised) {
+                        throw Failure.retryable("only the object store at " + peers.address(without) + " can say whether '" + newest.key() + "' counts");
+                    } else if (newest.live()) {
                         batches.add(new Batch(List.of(newest), row.files() < peers.quorum()));
                     } else {
                         tombstones.add(newest);

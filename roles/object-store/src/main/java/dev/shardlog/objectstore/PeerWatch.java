@@ -20,7 +20,7 @@ final class PeerWatch {
     private final StorePeers peers;
     private final NavigableSet<Integer> silent = new TreeSet<>();
 
-    /** The peers that are silent or not caught up, and since when. */
+    /** The peers that are silent, stuck or not caught up, and since when. */
     private final NavigableMap<Integer, Long> absent = new TreeMap<>();
 
     private long failures;
@@ -39,7 +39,7 @@ final class PeerWatch {
                         peers.call(node, new StoreHello()),
                         standing -> {
                             silent.remove(node);
-                            if (standing.caughtUp()) {
+                            if (standing.caughtUp() && !standing.stuck()) {
                                 absent.remove(node);
                             } else {
                                 absent.putIfAbsent(node, loop.nowNs());

@@ -22,6 +22,7 @@ final class StoreMessages {
      *
      * @param node its number. Every vote needs its token, so a vote counts only for this node
      * @param nodes how many its list has. Nodes that differ in this would put a key in different places
+     * @param stuck whether its disk has kept a write waiting for seconds, which holds its floor down
      * @param blank whether its disk has neither been created nor caught up
      * @param clock the highest version that it has heard of
      * @param leftOut the absent node that its passes now leave out, or {@link #NOBODY}
@@ -31,7 +32,7 @@ final class StoreMessages {
             int node,
             int nodes,
             long token,
-            boolean caughtUp,
+            boolean caughtUp, boolean stuck,
             boolean blank,
             long clock,
             long horizon,

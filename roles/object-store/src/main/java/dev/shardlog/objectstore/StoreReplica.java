@@ -1,5 +1,7 @@
 package dev.shardlog.objectstore;
 
+import java.time.Duration;
+import java.util.SequencedMap;
 import static dev.shardlog.objectstore.StoreMessages.NOBODY;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -52,12 +54,14 @@ final class StoreReplica {
     private static final long MAX_PENDING_BYTES = 256 << 20;
     private static final int BYTES_PER_ENTRY = 4 << 10;
     private static final int MAX_RECENT_RUNS = 16;
+ private static final Duration STUCK_AFTER = Duration.ofSeconds(5);
 
     private final Loop loop;
     private final StorePeers peers;
     private final LocalObjects local;
     private final Map<KeyVersion, CompletableFuture<Done>> pending = new LinkedHashMap<>();
-    private final Deque<Long> recentRuns = new ArrayDeque<>();
+    private final SequencedMap<CompletableFuture<Done>, Long> pendingSinceNs = new LinkedHashMap<>();
+ private final Deque<Long> recentRuns = new ArrayDeque<>();
     private long pendingBytes;
     private long token;
     private long clock;
@@ -95,8 +99,7 @@ final class StoreReplica {
         return new Standing(
                 peers.self(),
                 peers.count(),
-                token,
-                caughtUp,
+                token, caughtUp, !pendingSinceNs.isEmpty() && loop.hasElapsed(pendingSinceNs.firstEntry().getValue(), STUCK_AFTER),
                 local.isBlank(),
                 clock(),
                 horizon(),
@@ -121,6 +124,10 @@ final class StoreReplica {
         reached = Math.max(reached, Math.min(to, settledFloor()));
         bar = Math.max(bar, to);
         return local.raiseHorizon(reached);
+    }
+
+    long bar() {
+        return bar;
     }
 
     private void checkNotBarred(KeyVersion entry) {
@@ -271,10 +278,10 @@ final class StoreReplica {
         long bytes =
                 (long) entries.size() * BYTES_PER_ENTRY + entries.getFirst().size();
         CompletableFuture<Done> stored = new CompletableFuture<>();
-        pendingBytes += bytes;
+        pendingBytes += bytes; pendingSinceNs.put(stored, loop.nowNs());
         entries.forEach(entry -> pending.put(entry, stored));
         Runnable settle = () -> {
-            pendingBytes -= bytes;
+            pendingBytes -= bytes; pendingSinceNs.remove(stored);
             entries.forEach(entry -> pending.remove(entry, stored));
         };
         loop.when(

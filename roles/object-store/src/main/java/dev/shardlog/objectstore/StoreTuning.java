@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param pageEntries the most keys in one page of a listing
  * @param passPause between two comparisons of a node with its peers
- * @param absence how long a node is silent, or not caught up, before the others stop keeping tombstones for it
+ * @param absence how long a node is silent, stuck or not caught up before the others stop keeping tombstones for it
  * @param reserveBytes of disk that puts may not use, so that a full store can still delete
  */
 public record StoreTuning(

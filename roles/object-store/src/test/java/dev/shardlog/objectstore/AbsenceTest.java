@@ -145,4 +145,27 @@ class AbsenceTest {
         world.await(store.delete(0, List.of("a")));
         assertThat(get(0, "a")).isEmpty();
     }
+
+    private void assertTombstonesGoOnNodeZero() {
+        world.await(store.delete(0, List.of("a", "b")));
+        world.runFor(LONG.multipliedBy(2));
+        assertThat(store.nodes[0].local().size()).as("the keys in memory").isZero();
+    }
+
+    @Test
+    void andWhileOneDiskHangs() {
+        store.disk(2).setMaxDelay(Duration.ofDays(1));
+        assertTombstonesGoOnNodeZero();
+    }
+
+    @Test
+    void andWhenAnotherNodeDiesJustAsTheAbsentOneReturns() {
+        Wires.Rule cutOff = deleteWhileNodeTwoIsCutOff();
+        world.await(store.delete(0, List.of("kept")));
+        store.hosts[1].kill();
+        cutOff.lift();
+        world.runFor(Duration.ofSeconds(10));
+        assertTombstonesGoOnNodeZero();
+        assertThat(get(2, "deleted")).isEmpty();
+    }
 }
