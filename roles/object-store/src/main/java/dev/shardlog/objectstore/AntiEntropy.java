@@ -91,8 +91,7 @@ final class AntiEntropy {
 
     private int nodeToLeaveOut() {
         int absent = watch.absentFor(tuning.absence());
-        return replica.isCaughtUp() && peers.count() > peers.quorum() ? absent
-                : NOBODY;
+        return replica.isCaughtUp() && peers.count() > peers.quorum() ? absent : NOBODY;
     }
 
     private void startPass() {
@@ -107,7 +106,10 @@ final class AntiEntropy {
                 done -> {
                     replica.setCaughtUp();
                     if (pass.without == NOBODY) {
-                        compared.run(); lastLeftOut = NOBODY; promised = 0; }
+                        compared.run();
+                        lastLeftOut = NOBODY;
+                        promised = 0;
+                    }
                     waitingFor = "";
                     replica.raiseFloor(nextFloor);
                     nextFloor = pass.clock;
@@ -230,7 +232,8 @@ final class AntiEntropy {
                     }
                 } else if (newest.newerThan(local.get(newest.key())) && (copiesAll || newest.version() <= reach)) {
                     if (newest.live() && without != NOBODY && newest.version() <= promised) {
-                        throw Failure.retryable("only the object store at " + peers.address(without) + " can say whether '" + newest.key() + "' counts");
+                        throw Failure.retryable("only the object store at " + peers.address(without)
+                                + " can say whether '" + newest.key() + "' counts");
                     } else if (newest.live()) {
                         batches.add(new Batch(List.of(newest), row.files() < peers.quorum()));
                     } else {

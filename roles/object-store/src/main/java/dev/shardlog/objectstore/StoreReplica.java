@@ -1,7 +1,5 @@
 package dev.shardlog.objectstore;
 
-import java.time.Duration;
-import java.util.SequencedMap;
 import static dev.shardlog.objectstore.StoreMessages.NOBODY;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,12 +18,14 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -54,14 +54,14 @@ final class StoreReplica {
     private static final long MAX_PENDING_BYTES = 256 << 20;
     private static final int BYTES_PER_ENTRY = 4 << 10;
     private static final int MAX_RECENT_RUNS = 16;
- private static final Duration STUCK_AFTER = Duration.ofSeconds(5);
+    private static final Duration STUCK_AFTER = Duration.ofSeconds(5);
 
     private final Loop loop;
     private final StorePeers peers;
     private final LocalObjects local;
     private final Map<KeyVersion, CompletableFuture<Done>> pending = new LinkedHashMap<>();
     private final SequencedMap<CompletableFuture<Done>, Long> pendingSinceNs = new LinkedHashMap<>();
- private final Deque<Long> recentRuns = new ArrayDeque<>();
+    private final Deque<Long> recentRuns = new ArrayDeque<>();
     private long pendingBytes;
     private long token;
     private long clock;
@@ -99,7 +99,10 @@ final class StoreReplica {
         return new Standing(
                 peers.self(),
                 peers.count(),
-                token, caughtUp, !pendingSinceNs.isEmpty() && loop.hasElapsed(pendingSinceNs.firstEntry().getValue(), STUCK_AFTER),
+                token,
+                caughtUp,
+                !pendingSinceNs.isEmpty()
+                        && loop.hasElapsed(pendingSinceNs.firstEntry().getValue(), STUCK_AFTER),
                 local.isBlank(),
                 clock(),
                 horizon(),
@@ -278,10 +281,12 @@ final class StoreReplica {
         long bytes =
                 (long) entries.size() * BYTES_PER_ENTRY + entries.getFirst().size();
         CompletableFuture<Done> stored = new CompletableFuture<>();
-        pendingBytes += bytes; pendingSinceNs.put(stored, loop.nowNs());
+        pendingBytes += bytes;
+        pendingSinceNs.put(stored, loop.nowNs());
         entries.forEach(entry -> pending.put(entry, stored));
         Runnable settle = () -> {
-            pendingBytes -= bytes; pendingSinceNs.remove(stored);
+            pendingBytes -= bytes;
+            pendingSinceNs.remove(stored);
             entries.forEach(entry -> pending.remove(entry, stored));
         };
         loop.when(
