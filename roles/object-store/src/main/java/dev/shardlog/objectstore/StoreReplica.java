@@ -60,9 +60,10 @@ final class StoreReplica {
     private final StorePeers peers;
     private final LocalObjects local;
     private final Map<KeyVersion, CompletableFuture<Done>> pending = new LinkedHashMap<>();
-    private final SequencedMap<CompletableFuture<Done>, Long> pendingSinceNs = new LinkedHashMap<>();
+    private final SequencedMap<Long, Long> pendingSinceNs = new LinkedHashMap<>();
     private final Deque<Long> recentRuns = new ArrayDeque<>();
-    private long pendingBytes;
+    private long stores;
+ private long pendingBytes;
     private long token;
     private long clock;
     private long floor;
@@ -282,11 +283,11 @@ final class StoreReplica {
                 (long) entries.size() * BYTES_PER_ENTRY + entries.getFirst().size();
         CompletableFuture<Done> stored = new CompletableFuture<>();
         pendingBytes += bytes;
-        pendingSinceNs.put(stored, loop.nowNs());
+        long number = stores++; pendingSinceNs.put(number, loop.nowNs());
         entries.forEach(entry -> pending.put(entry, stored));
         Runnable settle = () -> {
             pendingBytes -= bytes;
-            pendingSinceNs.remove(stored);
+            pendingSinceNs.remove(number);
             entries.forEach(entry -> pending.remove(entry, stored));
         };
         loop.when(
