@@ -63,7 +63,7 @@ final class StoreReplica {
     private final SequencedMap<Long, Long> pendingSinceNs = new LinkedHashMap<>();
     private final Deque<Long> recentRuns = new ArrayDeque<>();
     private long stores;
- private long pendingBytes;
+    private long pendingBytes;
     private long token;
     private long clock;
     private long floor;
@@ -283,7 +283,8 @@ final class StoreReplica {
                 (long) entries.size() * BYTES_PER_ENTRY + entries.getFirst().size();
         CompletableFuture<Done> stored = new CompletableFuture<>();
         pendingBytes += bytes;
-        long number = stores++; pendingSinceNs.put(number, loop.nowNs());
+        long number = stores++;
+        pendingSinceNs.put(number, loop.nowNs());
         entries.forEach(entry -> pending.put(entry, stored));
         Runnable settle = () -> {
             pendingBytes -= bytes;
