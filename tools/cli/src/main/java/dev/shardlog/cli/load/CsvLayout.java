@@ -129,8 +129,8 @@ record CsvLayout(
                     !rows.isEmpty() && rows.stream().allMatch(row -> row.cells().size() > 1);
             long score =
                     width > 1 && 2 * alike >= rows.size() ? alike * CsvCells.MAX_COLUMNS + width : splitsAll ? 1 : 0;
-            // Commas are common in cells, so they lose a tie.
-            if (score > bestScore || (score > 0 && score == bestScore && best == ',')) {
+            // Commas are common in cells, so they lose a tie with a delimiter that splits every row alike.
+            if (score > bestScore || (score > 0 && score == bestScore && best == ',' && alike == rows.size())) {
                 best = DELIMITERS.charAt(i);
                 bestScore = score;
             }

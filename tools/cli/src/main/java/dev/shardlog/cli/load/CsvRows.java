@@ -116,7 +116,7 @@ final class CsvRows {
         }
     }
 
-    private static boolean repeats(Row row, Row header) {
+    private boolean repeats(Row row, Row header) {
         if (header.cells().stream()
                 .noneMatch(name -> name.strip().equals(row.cells().getFirst().strip()))) {
             return false;
@@ -131,9 +131,9 @@ final class CsvRows {
                 .filter(cell -> !cell.isEmpty() && names.contains(cell))
                 .distinct()
                 .count();
-        if (!cells.equals(names) && shared > 1 && 2 * shared >= cells.size()) {
+        if (layout.guessed() && !cells.equals(names) && shared > 1 && 2 * shared >= cells.size()) {
             throw new Unreadable(
-                    "line " + row.line() + " looks like another header; load the parts of the file one by one");
+                    "line " + row.line() + " looks like another header; load the parts of the file one by one, or pass --header-line if it is data");
         }
         return cells.equals(names);
     }

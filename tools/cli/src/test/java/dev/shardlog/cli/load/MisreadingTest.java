@@ -207,6 +207,25 @@ class MisreadingTest implements RowSink {
     }
 
     @Test
+    void oneRaggedRowDoesNotMakeABarInTheCellsTheDelimiter() throws IOException {
+        read("f.csv", "name,category\nPot,Home|Garden\nPan, small,Home|Garden\nLid,Home|Garden\n");
+        assertThat(rows).hasSize(3).startsWith("{'name':'Pot','category':'Home|Garden'}");
+    }
+
+    @Test
+    void aRowThatResemblesTheHeaderLoadsOnceTheHeaderIsNamed() throws IOException {
+        Path path = Files.writeString(folder.resolve("f.csv"), "name,type,description\nname,text,description\n");
+        new DocumentFile(path, new ReadOptions(null, UTF_8, null, 1, ReadOptions.Quotes.CHECKED)).read(this);
+        assertThat(rows).containsExactly("{'name':'name','type':'text','description':'description'}");
+    }
+
+    @Test
+    void anOrderWithAStatusIsADocument() throws IOException {
+        read("f.jsonl", "{'status':'shipped','items':[{'n':1}]}\n{'message':'late','errors':[{'n':2}]}");
+        assertThat(ids).hasSize(2);
+    }
+
+    @Test
     void aPageWithAStatusIsNoProduct() throws IOException {
         read("f.jsonl", "{'data':[{'id':1}],'status':'ok'}\n{'data':[{'id':2}],'status':'ok'}");
         assertThat(ids).isEmpty();
