@@ -133,7 +133,8 @@ final class CsvRows {
                 .count();
         if (layout.guessed() && !cells.equals(names) && shared > 1 && 2 * shared >= cells.size()) {
             throw new Unreadable(
-                    "line " + row.line() + " looks like another header; load the parts of the file one by one, or pass --header-line if it is data");
+                    "line " + row.line()
+                            + " looks like another header; load the parts of the file one by one, or pass --header-line if it is data");
         }
         return cells.equals(names);
     }

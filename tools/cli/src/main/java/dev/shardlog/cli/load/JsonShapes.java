@@ -249,8 +249,10 @@ final class JsonShapes {
         }
         if (wrapped != null
                 && names.stream()
-                        .allMatch(name ->
-                                wrappers.contains(name) || PAGING.matcher(name).matches() || (RESULTS.containsAll(wrappers) && OUTCOME.matcher(name).matches()))
+                        .allMatch(name -> wrappers.contains(name)
+                                || PAGING.matcher(name).matches()
+                                || (RESULTS.containsAll(wrappers)
+                                        && OUTCOME.matcher(name).matches()))
                 && wrappers.size() == 1
                 && (isAction || !documents.hasId())) {
             documents.spoil(wrapped);
