@@ -16,7 +16,7 @@ What is logged means what it did, so a cluster that such a record has stopped re
 **A tester's find against the fix.** The limit was for each request, so bulks that waited for a refresh filled the gateway, and concurrent ones pushed out each other's sources. Requests now take turns (`WriteMemory`), and
 an indexer's partitions share one budget.
 
-**Filters.** At first documents counted whole, since only the gateway had the filter, so 80 updates that each asked for one number of a large document got 500. The indexer now filters, on its apply lane.
+**Filters.** At first documents counted whole, since only the gateway had the filter, so 80 updates that each asked for one number of a large document got 500. The indexer now filters. At first it did so on its apply lane, and a tester stopped every replica for a minute with 200 patterns; filters with a star or over 16 paths now have a thread of their own, and each question has 7 s. Moving all there let the apply lane outrun them. A filter also skips what no pattern can reach. No test shows that thread.
 That was not enough, since the whole sources had been forgotten by the time the last was applied. So a question with filters takes them round by round, while its answer is under 2 MiB (`WantedOutcomes`).
 
 **Tests.** `ActionsTest.soDoUpdatesThatReturnTheirSource`, `RoundsTest`, three in `OutcomesTest`, and `ReturnedSourcesTest`.

@@ -4,6 +4,7 @@ import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.query.Bugs;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.SourceFilter;
+import dev.shardlog.runtime.Worker;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What one answer may still hold of its outcomes' sources and reasons. Any thread may call. */
@@ -16,11 +17,24 @@ final class DetailRoom {
     private final long roomBytes;
     private final AtomicLong left;
 
-    DetailRoom(IndexerMessages.GetOutcomes asked) {
+    /** Costly filters run here, where they hold up no write. */
+    final Worker filterLane;
+
+    DetailRoom(IndexerMessages.GetOutcomes asked, Worker filterLane) {
+        this.filterLane = filterLane;
         this.withSources = !asked.filters().isEmpty();
         this.filtered = asked.filters().stream().anyMatch(filter -> !filter.equals(SourceFilter.ALL));
         this.roomBytes = asked.detailBytes();
         this.left = new AtomicLong(asked.detailBytes());
+    }
+
+    boolean isFiltered() {
+        return filtered;
+    }
+
+    /** From now on it leaves out every detail. */
+    void close() {
+        left.set(-1);
     }
 
     boolean takesSources() {

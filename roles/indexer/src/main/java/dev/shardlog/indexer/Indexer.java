@@ -21,6 +21,7 @@ import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
+import dev.shardlog.runtime.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,6 +41,10 @@ public final class Indexer {
     private static final String WARMING = "warming up";
     private static final int MOST_PROBLEMS = 8;
 
+    /** By then its asker is about to give up, so what is left goes without its source. */
+    private static final Duration LONGEST_FILTERING = Duration.ofSeconds(7);
+
+    private final Worker filterLane;
     private final IndexerContext around;
     private final Presence presence;
     private final Searches searches;
@@ -72,6 +77,7 @@ public final class Indexer {
             IndexerTuning tuning,
             Logger rejected) {
         FieldMemory fields = new FieldMemory(tuning.fieldBytes());
+        this.filterLane = loop.worker("source-filters");
         RecentSources sources = new RecentSources(loop, tuning.bufferBytes());
         this.around = new IndexerContext(
                 presence.name(),
@@ -236,7 +242,10 @@ public final class Indexer {
     }
 
     private CompletableFuture<IndexerMessages.Outcomes> outcomes(IndexerMessages.GetOutcomes request) {
-        DetailRoom room = new DetailRoom(request);
+        DetailRoom room = new DetailRoom(request, filterLane);
+        if (room.isFiltered()) {
+            around.loop().schedule(LONGEST_FILTERING, room::close);
+        }
         return Futures.all(request.partitions().stream()
                         .flatMap(places -> outcomes(places, request.filters(), room).stream())
                         .toList())

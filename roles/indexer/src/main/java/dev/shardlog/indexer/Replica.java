@@ -317,9 +317,11 @@ final class Replica implements LocalCopy {
             result.complete(wanted.all());
             return;
         }
-        CompletableFuture<?> step = wanted.hasUnfinished()
-                ? run(lanes.apply(), () -> wanted.finishSome(applier))
-                : waiters.until(() -> wanted.isDue(applied)).thenRun(() -> wanted.take(applied, outcomes));
+        CompletableFuture<?> step = wanted.hasUnfiltered()
+                ? wanted.filterSome()
+                : wanted.hasUnfinished()
+                        ? run(lanes.apply(), () -> wanted.finishSome(applier))
+                        : waiters.until(() -> wanted.isDue(applied)).thenRun(() -> wanted.take(applied, outcomes));
         loop.when(step, done -> collect(wanted, result), result::completeExceptionally);
     }
 

@@ -12,15 +12,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The outcomes that one question wants of one partition. Filtered sources are taken as they are applied, since the whole
- * ones together may be more than {@link RecentSources} keeps. The loop and the apply lane take turns with it.
+ * ones together may be more than {@link RecentSources} keeps. The loop and two lanes take turns with it.
  */
 final class WantedOutcomes {
     private static final int BYTES_PER_NOTE = 128;
+    private static final int FILTERED_IN_TURN = 256 << 10;
 
     /** One whose source has to be filtered, or which may be in its shard's notes. */
     private record Unfinished(int place, Outcome recent) {}
@@ -31,6 +33,7 @@ final class WantedOutcomes {
     private final DetailRoom room;
     private final @Nullable Outcome[] found;
     private final Queue<Unfinished> unfinished = new ArrayDeque<>();
+    private final Queue<Unfinished> unfiltered = new ArrayDeque<>();
 
     /** By slot, a position below which every wanted write lies. */
     final long[] floors;
@@ -57,20 +60,46 @@ final class WantedOutcomes {
         return found[place] == null && positions[place] < applied[slots[place]];
     }
 
-    /** Takes those that have been applied. It leaves what is no work for the loop to {@link #finishSome}. */
+    /** Takes those that have been applied. It leaves what is no work for the loop to {@link #finishSome} and {@link #filterSome}. */
     void take(long[] applied, RecentOutcomes outcomes) {
         for (int place = 0; place < found.length; place++) {
             if (isNew(place, applied)) {
                 Outcome recent = outcomes.at(slots[place], positions[place]);
                 if (!recent.isKnown()
                         || (room.takesSources() && outcomes.mayLackSource(slots[place], positions[place]))
-                        || room.narrows(recent, filters.get(place))) {
+                        || (room.narrows(recent, filters.get(place))
+                                && filters.get(place).costsLittle())) {
                     unfinished.add(new Unfinished(place, recent));
                 } else {
-                    found[place] = room.fit(recent, filters.get(place));
+                    settle(place, recent);
                 }
             }
         }
+    }
+
+    /** A cheap filter stays on the apply lane, which then cannot outrun it and push sources out. */
+    private void settle(int place, Outcome outcome) {
+        if (room.narrows(outcome, filters.get(place)) && !filters.get(place).costsLittle()) {
+            unfiltered.add(new Unfinished(place, outcome));
+        } else {
+            found[place] = room.fit(outcome, filters.get(place));
+        }
+    }
+
+    boolean hasUnfiltered() {
+        return !unfiltered.isEmpty();
+    }
+
+    /** Filters a few sources, and then gives other questions a turn. */
+    CompletableFuture<Done> filterSome() {
+        return room.filterLane.run(() -> {
+            for (long bytes = 0; bytes < FILTERED_IN_TURN && !unfiltered.isEmpty(); ) {
+                Unfinished next = unfiltered.remove();
+                bytes += next.recent().detail().length;
+                found[next.place()] = room.fit(next.recent(), filters.get(next.place()));
+            }
+            return Done.DONE;
+        });
     }
 
     boolean hasUnfinished() {
@@ -85,7 +114,7 @@ final class WantedOutcomes {
                     ? next.recent()
                     : applier.notedOutcome(slots[next.place()], positions[next.place()]);
             bytes += BYTES_PER_NOTE + noted.detail().length;
-            found[next.place()] = room.fit(noted.isKnown() ? noted : next.recent(), filters.get(next.place()));
+            settle(next.place(), noted.isKnown() ? noted : next.recent());
         }
         return Done.DONE;
     }

@@ -21,6 +21,7 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
     public static final SourceFilter ALL = new SourceFilter(List.of(), List.of());
 
     private static final int MAX_PATTERNS = 256;
+    private static final int FEW_PATTERNS = 16;
 
     public SourceFilter {
         if (includes.size() + excludes.size() > MAX_PATTERNS
@@ -44,6 +45,12 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
                 Json.scalars("includes", json.path("includes")), Json.scalars("excludes", json.path("excludes")));
     }
 
+    /** Whether applying it costs little more than parsing the document. */
+    public boolean costsLittle() {
+        return includes.size() + excludes.size() <= FEW_PATTERNS
+                && Stream.concat(includes.stream(), excludes.stream()).noneMatch(it -> it.contains("*"));
+    }
+
     public byte[] apply(byte[] source) {
         return equals(ALL) ? source : Json.write(filter("", Json.read(source), includes.isEmpty()));
     }
@@ -57,6 +64,9 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
             }
             boolean included = insideIncluded || covers(includes, path);
             JsonNode value = member.getValue();
+            if (!included && (!value.isContainer() || includes.stream().noneMatch(it -> reachesInto(it, path)))) {
+                continue;
+            }
             if (value.isContainer() && !(included && excludes.stream().noneMatch(it -> reachesInto(it, path)))) {
                 value = filterWithin(path, value, included);
             }
