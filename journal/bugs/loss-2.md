@@ -46,3 +46,5 @@ That writer sees just what it would in an outage of the metadata, in which it mu
 | List the lost writes as rejections | An indexer cannot tell them from those that the deletion was meant for, except by clocks |
 
 **Left.** If a shard has forgotten the drops' producer, its writes to that name wait for the end of the deletion.
+
+**A test changed with it.** `SwitchTrapsTest.aWriterThatSleepsThroughSealAndCleanupAcknowledgesNothing` met the new hold before the seal that it is about. It now expects the hold, and then sends the same write again.

@@ -157,7 +157,12 @@ class SwitchTrapsTest {
         scene.runMillis(10_000);
         Wires.Rule mute = scene.world.wires().drop(scene.between(old, "metadata", false));
         scene.cluster.node(old).resume();
-        Append.Answers answers = scene.world.await(scene.call(0).sendTo(old));
+        Scene.Call late = scene.call(0);
+        assertThat(scene.world.await(late.sendTo(old)).verdict(0))
+                .as("after a long pause it first asks the metadata, for a second")
+                .isEqualTo(Append.Verdict.OUT_OF_ORDER);
+        scene.runMillis(1100);
+        Append.Answers answers = scene.world.await(late.sendTo(old));
         assertThat(answers.verdict(0)).isEqualTo(Append.Verdict.DELAYED);
         deaf.lift();
         mute.lift();
