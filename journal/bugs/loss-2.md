@@ -47,4 +47,4 @@ That writer sees just what it would in an outage of the metadata, in which it mu
 
 **Left.** If a shard has forgotten the drops' producer, its writes to that name wait for the end of the deletion.
 
-**A test changed with it.** `SwitchTrapsTest.aWriterThatSleepsThroughSealAndCleanupAcknowledgesNothing` met the new hold before the seal that it is about. It now expects the hold, and then sends the same write again.
+**A test changed with it.** `SwitchTrapsTest.aWriterThatSleepsThroughSealAndCleanupAcknowledgesNothing` met the new hold before the seal that it is about. It now expects the hold, sends the same write again, and checks that it leaves for the dead segment. A tester, a model, judged the change, and asked for that last check.

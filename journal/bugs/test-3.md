@@ -14,3 +14,5 @@ The first `cut-writers` asked it of the cut-off writer's own gateway, which reac
 The run of `BrokerChaosTest` with rot has accepted waits for a damaged block from its start. It could also remove the last file of a second disk, which its own rule forbids; a seed met that, and `Rot` now spares that file.
 
 The outside checker's judge took a 202 for a stored order even when it named the unfinished order that was the same, and then accused the next order. It now reads the version in the answer.
+
+`cut-writers` then met a mistake in the judge, which took the 202 for a repeat of an unfinished order as a stored one. It now reads the answer's version; a second model checked that.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.HeapPool;
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -42,6 +43,21 @@ class IndexerMemoryTest {
                 .as("the budgets together")
                 .isLessThan(HEAP);
         assertThat(tuning.poolBytes()).isLessThanOrEqualTo(HEAP * 2 / 3);
+    }
+
+    /** Merges and requests' bodies do not wait for the pool, so only this would bound every load. */
+    @Test
+    @KnownBug(id = "crash-4", failsWith = "the limits together")
+    void anIndexersLimitsAddUpToLessThanItsHeap() {
+        long heap = 1L << 30;
+        IndexerTuning tuning = IndexerTuning.forMachine(heap, heap * 2 / 3, 4);
+        assertThat(3 * tuning.bufferBytes()
+                        + tuning.cacheBytes()
+                        + tuning.searchBytes()
+                        + tuning.fieldBytes()
+                        + tuning.changedBytes())
+                .as("the limits together")
+                .isLessThan(heap);
     }
 
     @Test

@@ -162,7 +162,14 @@ class SwitchTrapsTest {
                 .as("after a long pause it first asks the metadata, for a second")
                 .isEqualTo(Append.Verdict.OUT_OF_ORDER);
         scene.runMillis(1100);
-        Append.Answers answers = scene.world.await(late.sendTo(old));
+        Wires.Rule appends = scene.world
+                .wires()
+                .hold(message -> message.from().equals(old)
+                        && message.request().getClass().getSimpleName().matches("(Append|Upload)Blocks"));
+        CompletableFuture<Append.Answers> sent = late.sendTo(old);
+        scene.until("the write is on its way to the dead segment", () -> appends.hits() > 0);
+        appends.lift();
+        Append.Answers answers = scene.world.await(sent);
         assertThat(answers.verdict(0)).isEqualTo(Append.Verdict.DELAYED);
         deaf.lift();
         mute.lift();
