@@ -120,17 +120,19 @@ record CsvLayout(
     private static char likeliestDelimiter(String start, Quotes quotes) {
         char best = ',';
         long bestScore = 0;
+        long bestSplit = 0;
         for (int i = 0; i < DELIMITERS.length(); i++) {
             List<Row> rows = sample(start, DELIMITERS.charAt(i), quotes);
             int width = commonestWidth(rows);
             long alike =
                     rows.stream().filter(row -> row.cells().size() == width).count();
-            boolean splitsAll =
-                    !rows.isEmpty() && rows.stream().allMatch(row -> row.cells().size() > 1);
+            long split = rows.stream().filter(row -> row.cells().size() > 1).count();
+            boolean splitsAll = split > 0 && split == rows.size();
             long score =
                     width > 1 && 2 * alike >= rows.size() ? alike * CsvCells.MAX_COLUMNS + width : splitsAll ? 1 : 0;
-            // Commas are common in cells, so they lose a tie with a delimiter that splits every row alike.
-            if (score > bestScore || (score > 0 && score == bestScore && best == ',' && alike == rows.size())) {
+            // Commas are common in cells, so they lose a tie with a delimiter that splits as many rows.
+            if (score > bestScore || (score > 0 && score == bestScore && best == ',' && split >= bestSplit)) {
+                bestSplit = split;
                 best = DELIMITERS.charAt(i);
                 bestScore = score;
             }

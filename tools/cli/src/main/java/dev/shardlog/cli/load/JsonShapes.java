@@ -23,10 +23,10 @@ final class JsonShapes {
     /** What an API puts beside the list on each page. */
     private static final Pattern PAGING = Pattern.compile(
             "(?i)_?((current|next|prev(ious)?|last|per|has|total|num)_?){0,2}"
-                    + "(pages?|page_?(size|info|token|count|number)|paging|pagination|count|total|items_?count|limit|offset|skip|cursor|next|prev(ious)?|more|links|meta)");
+                    + "(pages?|page_?(size|info|token|count|number)|paging|pagination|count|total|items_?count|limit|offset|skip|cursor|next|prev(ious)?|more|links|meta|success|ok)");
 
-    /** An order has a status and a list too, so these count only beside a list with one of {@link #RESULTS}. */
-    private static final Pattern OUTCOME = Pattern.compile("(?i)status|success|ok|message|errors?|request_?id");
+    /** An order has a status and a list too, so these count only beside a {@code page}, or one of {@link #RESULTS}. */
+    private static final Pattern OUTCOME = Pattern.compile("(?i)status|message|errors?|request_?id");
 
     private static final Set<String> RESULTS = Set.of("data", "result", "results", "records", "rows");
 
@@ -251,7 +251,7 @@ final class JsonShapes {
                 && names.stream()
                         .allMatch(name -> wrappers.contains(name)
                                 || PAGING.matcher(name).matches()
-                                || (RESULTS.containsAll(wrappers)
+                                || ((RESULTS.containsAll(wrappers) || names.contains("page"))
                                         && OUTCOME.matcher(name).matches()))
                 && wrappers.size() == 1
                 && (isAction || !documents.hasId())) {

@@ -207,6 +207,12 @@ class MisreadingTest implements RowSink {
     }
 
     @Test
+    void alsoBelowATitle() throws IOException {
+        read("f.csv", "Sortiment\nid;Preis, netto\n1;24,50\n2;3,50\n");
+        assertThat(rows).containsExactly("{'id':1,'Preis, netto':24.50}", "{'id':2,'Preis, netto':3.50}");
+    }
+
+    @Test
     void oneRaggedRowDoesNotMakeABarInTheCellsTheDelimiter() throws IOException {
         read("f.csv", "name,category\nPot,Home|Garden\nPan, small,Home|Garden\nLid,Home|Garden\n");
         assertThat(rows).hasSize(3).startsWith("{'name':'Pot','category':'Home|Garden'}");
@@ -227,7 +233,7 @@ class MisreadingTest implements RowSink {
 
     @Test
     void aPageWithAStatusIsNoProduct() throws IOException {
-        read("f.jsonl", "{'data':[{'id':1}],'status':'ok'}\n{'data':[{'id':2}],'status':'ok'}");
+        read("f.jsonl", "{'data':[{'id':1}],'status':'ok'}\n{'status':'ok','page':2,'products':[{'id':2}]}\n{'success':true,'items':[{'id':3}]}");
         assertThat(ids).isEmpty();
     }
 
