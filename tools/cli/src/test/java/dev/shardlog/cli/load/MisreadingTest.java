@@ -233,7 +233,9 @@ class MisreadingTest implements RowSink {
 
     @Test
     void aPageWithAStatusIsNoProduct() throws IOException {
-        read("f.jsonl", "{'data':[{'id':1}],'status':'ok'}\n{'status':'ok','page':2,'products':[{'id':2}]}\n{'success':true,'items':[{'id':3}]}");
+        read(
+                "f.jsonl",
+                "{'data':[{'id':1}],'status':'ok'}\n{'status':'ok','page':2,'products':[{'id':2}]}\n{'success':true,'items':[{'id':3}]}");
         assertThat(ids).isEmpty();
     }
 
