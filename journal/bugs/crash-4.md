@@ -33,3 +33,8 @@ The pool can be overdrawn, since merges, HTTP bodies, one bulk and one document 
 it is more: fields at their limit, a wide merge and full HTTP buffers at one moment could still be too much. That has not been seen.
 
 **Open in part.** Two testers, both models, judged the pool's tests less strict than the sum of the limits that they replaced. So that sum stays, as `IndexerMemoryTest.anIndexersLimitsAddUpToLessThanItsHeap`, and is expected to fail.
+
+**Still seen, and not traced.** A later tester, a model, sent 2,700 small documents with 3,000 dynamic strings in each of 18 indexes to two indexers of 256 MB. One ran out of heap over a minute after the last write,
+in two runs of four with four partitions, and once with one partition while a split waited. No write was lost. So the split's guard holds, and was not the whole cause of the deaths that led to it.
+The logs show the copies changing their source of segments every few seconds. The tester's guess is that a peer's segments take the room that is kept for a merge, while set-aside indexes are brought back into the same room.
+No test forces that order; the sum above only shows that nothing rules such a death out.

@@ -16,3 +16,5 @@ was measured as slow, so one slow write and then silence trips nothing. A refuse
 **Cost.** None measured. **Left.** A new coordinator forgets a refused rollback until the guard trips again.
 
 **The fix's own bug.** A new tester had one slow write on a quiet writer, and one slow second on another 4 s later, roll a switch back. Each writer now has its own spell: `PacerTest.twoHiccupsOfTwoWritersAreNoSlowSpell`.
+
+**The first case's set-up is now refused,** since a backend that a guard may roll back to cannot be drained. Its replacement lets cleanup empty that backend, removes its service, kills the target's, and asks the same of health. It passed, and a tester judged it as strict.
