@@ -1,6 +1,6 @@
 # crash-4: ordinary changes filled an indexer's heap
 
-**Fixed.**
+**Open in part;** the end says which.
 
 **Found by** the testers of stress, review and records, which are models.
 
@@ -30,7 +30,7 @@ Pages of the log are half as large. Speed was not measured.
 
 **Left.** An indexer opens its own files whatever their fields, so it should not be restarted with a much smaller heap. The pool goes by estimates, and the last third of the heap is for what it does not count: a merge's copy of one column, terms' indexes, snapshots in transit and idle connections.
 The pool can be overdrawn, since merges, HTTP bodies, one bulk and one document of 90,000 fields do not wait for it. The indexer's own part of that is less than the heap. With its gateway's,
-it is more: fields at their limit, a wide merge and full HTTP buffers at one moment could still be too much. That has not been seen.
+it is more: fields at their limit, a wide merge and full HTTP buffers at one moment could still be too much.
 
 **Open in part.** Two testers, both models, judged the pool's tests less strict than the sum of the limits that they replaced. So that sum stays, as `IndexerMemoryTest.anIndexersLimitsAddUpToLessThanItsHeap`, and is expected to fail.
 
