@@ -1,7 +1,5 @@
 # loss-2: writes that met the end of an index or alias were acknowledged, and vanished
 
-**Open in part;** the end says which.
-
 **Found by** the testers of clients and of the record of requests, who were models. A feed lost writes whenever its alias was removed, with no fault. While one shard
 held a deletion up, every write to that name was lost.
 
@@ -29,22 +27,26 @@ taken out, as do `aWriterThatMissedADeletionBeforeAnOutageTakesWritesToOtherInde
 **Cost,** not measured. From a deletion until the next change of names, senders look at the names in each entry, and so do writers while it is unfinished. A Java client of 0.3.0 says nothing of its names,
 so all its writes wait at a writer that has missed a change. The table of aliases and `Append` each have one more field.
 
-**Writes after a 503.** A later tester, a model, lost every write that was sent after a `DELETE` had got 503, to a lone writer that was paused or to writers that were cut off from the metadata. The 503 meant just that they had not heard of it.
+## Writes after a 503
 
-- A gateway whose fence fails now tells every writer which names are ending (`EndingNames`). One that is behind holds writes to those, and only those, until it has caught up.
-- A writer that has been paused for 5 s reads the metadata before it logs anything new, and waits up to 1 s for that. It is in the writer, since Java clients pass no gateway.
+A later tester, a model, lost every write that was sent after a `DELETE` had got 503, to a lone writer that was paused or to writers that were cut off from the metadata. The 503 meant just that they had not heard of it.
 
-`UnheardDeletionTest` has a test for each, and one for a swap that deletes the index. The cost is that round trip after a long pause, or 1 s without the metadata.
+**A first fix** warned the writers after a failed fence, and had one that woke from a long pause read the metadata. It missed a writer that nobody reaches. That one sees what it would in an outage of the metadata, in which it must take writes (W7).
+Nothing in its log separates the writes from before the request from those after the answer. So a deletion that is stored behind its back must destroy both kinds or neither, and X10's "after a 503 the cluster finishes the deletion" cannot hold there beside B1.
 
-**Open.** A writer that neither the metadata nor any gateway reaches, and that no heir seals, still logs such writes in the old index. `UnheardDeletionTest.norIsAnythingLostIfNoGatewayReachesItEither` is expected to fail.
-That writer sees just what it would in an outage of the metadata, in which it must take writes (W7). Three ways round were weighed, and none was built:
+**Fix.** A deletion is [stored only once](../../docs/internals/aliases.md#the-end-of-a-generation-duedrops) every shard's owner holds writes to that index. Otherwise the 503 says `nothing was deleted`. One that says `the change is stored` is still finished by the cluster,
+as when backends are down or writers miss the metadata. The hold after a pause is gone, and `SwitchTrapsTest` no longer expects it.
 
-| Way | Why not |
+| Not chosen | Why not |
 |---|---|
-| Fence first, and store the deletion only then | It closes the hole, but a 503 would no longer mean that the cluster finishes the deletion (X10, A4) |
-| Have the gateway seal the writer's segments | With no heir, a deletion would stop every index of those shards |
+| Only check that all writers answer, and then store | One can be lost between the two |
+| Count a writer as dead if its port refuses connections | A firewall or a proxy does the same for one that runs |
+| Have the gateway seal the writer's segments | It may not reach the backend either. With no heir, a deletion would stop every index of those shards |
 | List the lost writes as rejections | An indexer cannot tell them from those that the deletion was meant for, except by clocks |
 
-**Left.** If a shard has forgotten the drops' producer, its writes to that name wait for the end of the deletion.
+**Tests.** `UnheardDeletionTest`, and `NameChangesTest.nothingIsDeletedWhileAnHeirCannotSealAWriterThatNobodyReaches`.
 
-**A test changed with it.** `SwitchTrapsTest.aWriterThatSleepsThroughSealAndCleanupAcknowledgesNothing` met the new hold before the seal that it is about. It now expects the hold, sends the same write again, and checks that it leaves for the dead segment. A tester, a model, judged the change, and asked for that last check.
+**Cost.** While a shard's writer is dead or silent and no heir has sealed it, no index can be deleted, by `remove_index` either; before, the deletion was stored. A deletion takes one more commit and two more round trips to each writer.
+Writes to that index wait between its two commits: for 10 s if the gateway stops there, and for the whole outage if the metadata does.
+
+**Left.** If a shard has forgotten the drops' producer, its writes to that name wait for the end of the deletion.

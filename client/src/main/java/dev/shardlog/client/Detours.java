@@ -3,6 +3,7 @@ package dev.shardlog.client;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Detour;
+import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Address;
@@ -66,6 +67,10 @@ final class Detours {
 
     CompletableFuture<LastEntries.Found> call(Address writer, LastEntries question, Duration timeout) {
         return call(writer, question, new Detour.ForLastEntries(writer, question), timeout, part -> {});
+    }
+
+    CompletableFuture<EndingNames.Heard> call(Address writer, EndingNames ending, Duration timeout) {
+        return call(writer, ending, new Detour.ForEndingNames(writer, ending), timeout, part -> {});
     }
 
     private <R> CompletableFuture<R> call(

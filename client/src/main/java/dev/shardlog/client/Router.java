@@ -2,11 +2,13 @@ package dev.shardlog.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
+import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Routes;
@@ -287,14 +289,39 @@ public final class Router {
 
     /** Completes once no shard can log a new write by aliases older than {@code version}. */
     public CompletableFuture<?> fenceAliases(long version, long deadlineNs) {
-        BitSet all = new BitSet();
-        all.set(0, shards());
-        return inquire(new ProducerId(0, 0), all, version, deadlineNs);
+        return inquire(new ProducerId(0, 0), allShards(), version, deadlineNs);
     }
 
+    /** Completes once each shard's owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
+    public CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs) {
+        RollCall.Question<Integer> question =
+                (writer, shards) -> detours.call(writer, ending, loop.timings().writerLookup())
+                        .thenApply(heard -> heard.epochs().entrySet().stream()
+                                .filter(owned -> owned.getValue() >= epochs[owned.getKey()])
+                                .collect(toMap(Map.Entry::getKey, Map.Entry::getValue)));
+        return new RollCall<>(loop, this::routes, allShards(), "its writer", question).run(deadlineNs);
+    }
+
+    private BitSet allShards() {
+        BitSet all = new BitSet();
+        all.set(0, shards());
+        return all;
+    }
+
+    /** By shard, from writers that know this version of the aliases. If one knew later ones, the router has them by then. */
     CompletableFuture<Map<Integer, LastEntries.Last>> inquire(
-            ProducerId producer, BitSet shards, long version, long deadlineNs) {
-        return new Inquiry(loop, detours, this, producer, shards, version).run(deadlineNs);
+            ProducerId producer, BitSet asked, long version, long deadlineNs) {
+        RollCall.Question<LastEntries.Last> question = (writer, shards) -> detours.call(
+                        writer,
+                        new LastEntries(producer, shards),
+                        loop.timings().writerLookup())
+                .thenCompose(answer -> answer.aliases() > aliases.version()
+                        ? fetchAliases(writer).thenApply(fetched -> answer)
+                        : completedFuture(answer))
+                .thenApply(answer -> answer.aliases() < version
+                        ? Map.of()
+                        : answer.shards().stream().collect(toMap(LastEntries.Last::shard, last -> last)));
+        return new RollCall<>(loop, this::routes, asked, "the aliases", question).run(deadlineNs);
     }
 
     /** Any thread may call. */

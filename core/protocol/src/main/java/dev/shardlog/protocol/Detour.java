@@ -26,6 +26,10 @@ public record Detour(Address to, @Nullable Append append) implements Request<App
     @WireName("writer.detour-last-entries")
     public record ForLastEntries(Address to, LastEntries question) implements Request<LastEntries.Found> {}
 
+    /** The same for a warning, which only a node may give. */
+    @WireName("writer.detour-ending-names")
+    public record ForEndingNames(Address to, EndingNames ending) implements Request<EndingNames.Heard> {}
+
     @Override
     public void refuseWhatOnlyNodesMay() {
         if (append != null) {

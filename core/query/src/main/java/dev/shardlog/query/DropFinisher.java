@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Mappings;
@@ -35,7 +34,6 @@ import java.util.concurrent.TimeUnit;
 final class DropFinisher {
     private static final Duration PATROL = Duration.ofSeconds(3);
     private static final Duration APPEND_PATIENCE = Duration.ofSeconds(2);
-    private static final Duration WARNING_GAP = Duration.ofSeconds(1);
     private static final int SWEPT_CHARS = 1 << 19;
 
     private final Access access;
@@ -44,8 +42,6 @@ final class DropFinisher {
     private final long startedNs;
     private Set<String> seenBefore = Set.of();
     private long fencedVersion;
-    private long warnedVersion;
-    private long warnedNs;
 
     DropFinisher(Access access, IndexClient.Log log) {
         this.access = access;
@@ -99,26 +95,25 @@ final class DropFinisher {
         if (version <= fencedVersion) {
             return Done.now();
         }
-        CompletableFuture<?> fencing = log.fenceAliases(version, deadlineNs());
-        access.loop.when(fencing, fenced -> {}, failure -> warnWriters());
-        return fencing.thenApply(fenced -> {
+        return log.fenceAliases(version, deadlineNs()).thenApply(fenced -> {
             fencedVersion = Math.max(fencedVersion, version);
             return Done.DONE;
         });
     }
 
-    /** One that the metadata does not reach takes writes, even to a shard that it has lost, until an heir has sealed that. */
-    private void warnWriters() {
-        ClusterState state = access.metadata.state();
-        EndingNames ending = AliasHistory.endingNames(state);
-        if (!ending.names().isEmpty()
-                && (ending.aliases() > warnedVersion || access.loop.hasElapsed(warnedNs, WARNING_GAP))) {
-            warnedNs = access.loop.nowNs();
-            warnedVersion = ending.aliases();
-            state.members(Role.WRITER)
-                    .forEach(writer -> access.loop.detach(
-                            access.network.call(writer.address(), ending, ReplicaSelector.PATIENCE)));
-        }
+    /**
+     * One attempt to tell this to everyone who can log a write and may not know this state. A writer that nobody reaches cannot be told
+     * from one that is dead, and takes writes until an heir has sealed it.
+     */
+    CompletableFuture<Done> warn(EndingNames ending, ClusterState state) {
+        return log.warn(ending, state.routes().epochs(), deadlineNs()).handle((heard, error) -> {
+            if (error != null) {
+                throw Failure.retryable(
+                        "nothing was deleted or changed, because some shard's writer cannot be told to stop writing to the index: "
+                                + Failure.of(error).getMessage());
+            }
+            return Done.DONE;
+        });
     }
 
     private long deadlineNs() {

@@ -13,6 +13,7 @@ import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
@@ -45,6 +46,9 @@ public final class IndexClient {
 
         /** Completes once no shard can log a new write by aliases older than {@code version}. */
         CompletableFuture<?> fenceAliases(long version, long deadlineNs);
+
+        /** Completes once each shard's owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
+        CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs);
 
         /** One page of a shard, from a position below its tail. */
         CompletableFuture<List<LogRecord>> read(int shard, long from);

@@ -6,11 +6,11 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.mapping.Reservations.Claim;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -68,28 +68,28 @@ final class NameChanger {
 
     private CompletableFuture<Commit> attempt(IndexClient.Committer by, Consumer<NameChange> plan, ClusterState state) {
         NameChange first = planned(plan, state);
-        Set<String> free = first.freeNames();
-        if (free.isEmpty()) {
-            return commitInTurn(by, plan, free);
+        Claim claim = first.claim();
+        if (claim.equals(Claim.NONE)) {
+            return commitInTurn(by, plan, claim);
         }
         // What would be refused anyway holds up no write.
         var _ = first.command(new ProducerId(0, 0));
         return reserver.whileReserved(
-                free,
+                claim,
                 reservation -> access.persist(() -> access.metadata
                         .sync()
-                        .thenCompose(settled ->
-                                free.containsAll(planned(plan, settled).freeNames())
-                                        ? commitInTurn(by, plan.andThen(change -> change.use(reservation)), free)
-                                        : attempt(by, plan, settled))));
+                        .thenCompose(settled -> reservation.standsIn(settled)
+                                        && claim.covers(planned(plan, settled).claim())
+                                ? commitInTurn(by, plan.andThen(change -> change.use(reservation)), claim)
+                                : attempt(by, plan, settled))));
     }
 
     private CompletableFuture<Commit> commitInTurn(
-            IndexClient.Committer by, Consumer<NameChange> plan, Set<String> reserved) {
+            IndexClient.Committer by, Consumer<NameChange> plan, Claim reserved) {
         return turns.take(latest -> {
             NameChange change = planned(plan, latest);
-            if (!reserved.containsAll(change.freeNames())) {
-                throw Failure.retryable("an alias that the change names has just been removed");
+            if (!reserved.covers(change.claim())) {
+                throw Failure.retryable("a name in the change has just come to mean something else");
             }
             return commit(by, change);
         });

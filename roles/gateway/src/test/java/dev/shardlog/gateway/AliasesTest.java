@@ -115,6 +115,8 @@ class AliasesTest {
 
     @Test
     void aDeletionWhoseOutcomeIsUnknownIsNotPlannedAgain() {
+        // Its first commit only reserves the name.
+        served.change(cluster -> cluster.beforeCommits.add(() -> {}));
         served.change(cluster -> cluster.beforeCommits.add(() -> {
             throw Failure.unknown("the answer was lost");
         }));

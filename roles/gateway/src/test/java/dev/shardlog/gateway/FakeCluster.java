@@ -26,6 +26,7 @@ import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexerMessages;
@@ -247,6 +248,11 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
                     return holdAppends ? answer : completedFuture(appended);
                 })
                 .thenCompose(Function.identity());
+    }
+
+    @Override
+    public CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs) {
+        return Done.now();
     }
 
     @Override

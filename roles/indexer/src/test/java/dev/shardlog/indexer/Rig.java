@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Settings;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
@@ -108,6 +109,11 @@ final class Rig {
             public CompletableFuture<List<LogRecord>> read(int shard, long from) {
                 return gateway.sleep(Duration.ofMillis(1))
                         .thenApply(woken -> log.get(shard).stream().skip(from).toList());
+            }
+
+            @Override
+            public CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs) {
+                return Done.now();
             }
 
             @Override

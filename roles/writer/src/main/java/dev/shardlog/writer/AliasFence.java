@@ -1,9 +1,9 @@
 package dev.shardlog.writer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Reservations;
 import dev.shardlog.log.ShardLog;
@@ -13,7 +13,6 @@ import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.LastEntries;
-import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +35,9 @@ final class AliasFence {
     private final OwnedShards shards;
     private final AliasHistory history = new AliasHistory();
     private final DueDrops drops = new DueDrops();
-    private final UnheardDeletions unheard;
+
+    /** The names that a gateway has warned of, each with the version of the aliases that reserves it. */
+    private final Map<String, Long> warnedOf = new HashMap<>();
 
     /** While names are reserved: the position below which each log may hold writes to them. */
     private final Map<ShardLog, Long> reservedFrom = new HashMap<>();
@@ -45,14 +46,13 @@ final class AliasFence {
     private NavigableMap<String, Aliases.Alias> sorted = new TreeMap<>();
     private Set<String> reserved = Set.of();
 
-    AliasFence(Loop loop, Metadata metadata, OwnedShards shards) {
-        this.unheard = new UnheardDeletions(loop, metadata);
+    AliasFence(OwnedShards shards) {
         this.shards = shards;
     }
 
     void serve(Network network) {
         network.serve(Aliases.Lookup.class, lookup -> completedFuture(pageFrom(lookup.from())));
-        network.serve(EndingNames.class, ending -> completedFuture(unheard.hear(ending)));
+        network.serve(EndingNames.class, ending -> completedFuture(hear(ending)));
         network.serve(LastEntries.class, asked -> completedFuture(find(asked)));
     }
 
@@ -63,7 +63,7 @@ final class AliasFence {
         Aliases latest = history.of(state);
         if (latest.version() != aliases.version()) {
             aliases = latest;
-            unheard.follow(latest.version());
+            warnedOf.values().removeIf(version -> version <= latest.version());
             sorted = new TreeMap<>(latest.byName());
             for (OwnedShard shard : shards.all()) {
                 ShardLog log = shard.log();
@@ -88,10 +88,19 @@ final class AliasFence {
         }
         // A later version may have ended a name's generation, whose drop this writer does not know to be due.
         boolean waits = (basis.aliases() > aliases.version() && !basis.settled())
-                || unheard.mayOvertake(entry)
+                || (!warnedOf.isEmpty() && entry.writesTo(warnedOf::containsKey))
                 || ((!reserved.isEmpty() || !drops.isEmpty())
                         && entry.writesTo(name -> reserved.contains(name) || !drops.stage(name, log)));
         return waits ? Verdict.OUT_OF_ORDER : null;
+    }
+
+    private EndingNames.Heard hear(EndingNames ending) {
+        if (ending.aliases() > aliases.version()) {
+            ending.names().forEach(name -> warnedOf.merge(name, ending.aliases(), Math::max));
+        }
+        return new EndingNames.Heard(shards.all().stream()
+                .filter(shard -> shard.phase() != OwnedShard.Phase.SEALING)
+                .collect(toMap(shard -> shard.number, shard -> shard.epoch)));
     }
 
     private Aliases.Page pageFrom(String name) {

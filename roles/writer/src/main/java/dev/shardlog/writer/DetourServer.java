@@ -39,6 +39,9 @@ final class DetourServer {
         network.serve(
                 Detour.ForLastEntries.class,
                 detour -> network.call(writerAt(detour.to()).address(), detour.question(), TIMEOUT));
+        network.serve(
+                Detour.ForEndingNames.class,
+                detour -> network.call(writerAt(detour.to()).address(), detour.ending(), TIMEOUT));
     }
 
     private Member writerAt(Address address) {

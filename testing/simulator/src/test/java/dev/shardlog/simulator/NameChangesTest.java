@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.broker.AppendBlocks;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.documents.mapping.AliasHistory;
+import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.mapping.Reservations;
 import dev.shardlog.documents.writes.Drops;
@@ -18,15 +21,19 @@ import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -152,6 +159,31 @@ class NameChangesTest {
     }
 
     @Test
+    void nothingIsDeletedWhileAnHeirCannotSealAWriterThatNobodyReaches() {
+        world.await(write("blue", WRITES));
+        Wires.Rule cut = world.wires().drop(message -> {
+            List<String> ends = List.of(message.from(), message.to());
+            return ends.contains("writer-2")
+                    ? ends.stream().anyMatch(end -> end.matches("(metadata|indexer|writer-1).*"))
+                    : ends.contains(GATEWAY) && ends.stream().anyMatch(end -> end.startsWith("broker"));
+        });
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.state().shards()).allMatch(shard -> shard.owner().equals(GATEWAY));
+        long version = AliasHistory.storedVersion(cluster.state());
+
+        assertThat(world.await(http.askPatiently(GATEWAY, "DELETE /blue", ""))
+                        .json()
+                        .toString())
+                .contains("nothing was deleted");
+        assertThat(AliasHistory.storedVersion(cluster.state()))
+                .as("no name was reserved, so no write waited")
+                .isEqualTo(version);
+        cut.lift();
+        cluster.awaitGreen();
+        assertThat(count("blue")).isEqualTo(WRITES);
+    }
+
+    @Test
     void anIndexThatWritesMakeDuringADeletionIsOneForDeletesAndPatterns() {
         Wires.Rule drops = holdDrops();
         var _ = send(GATEWAY, "DELETE /blue");
@@ -263,14 +295,7 @@ class NameChangesTest {
     /** The second writer and its gateway miss the swap. */
     @Test
     void aWriteDoesNotGoToTheOldIndexAfterAnEarlierOneHasReachedTheNew() {
-        http.await("PUT /green", "");
-        world.runFor(MOMENT);
-        String id = IntStream.range(0, 1000)
-                .mapToObj(Integer::toString)
-                .filter(each -> ownerOf("blue", each).equals("writer-2")
-                        && ownerOf("green", each).equals(GATEWAY))
-                .findFirst()
-                .orElseThrow();
+        String id = idThatASwapTakesFromTheSecondWriter();
         Wires.Rule deaf = holdMetadataFrom("writer-2");
         http.sendTo(GATEWAY, "POST /_aliases", """
                 {"actions":[{"add":{"index":"green","alias":"shop"}},{"remove_index":{"index":"blue"}}]}""", null, swapped -> {});
@@ -289,6 +314,52 @@ class NameChangesTest {
         assertThat(world.await(second).isOk()).isTrue();
         assertThat(http.await("GET /shop/_source/" + id, "").path("price").intValue())
                 .isEqualTo(3);
+    }
+
+    @Test
+    void norAfterAJavaProducersIfTheSwapDeletesTheOldIndex() {
+        assertLaterWriteFollowsAProducers("{\"remove_index\":{\"index\":\"blue\"}}");
+    }
+
+    @Test
+    @KnownBug(id = "wrong-28", failsWith = "the price of the later write")
+    void norIfItKeepsIt() {
+        assertLaterWriteFollowsAProducers("{\"remove\":{\"index\":\"blue\",\"alias\":\"shop\"}}");
+    }
+
+    private void assertLaterWriteFollowsAProducers(String removal) {
+        String id = idThatASwapTakesFromTheSecondWriter();
+        Wires.Rule deaf = holdMetadataFrom("writer-2");
+        String swap = "{\"actions\":[{\"add\":{\"index\":\"green\",\"alias\":\"shop\"}}," + removal + "]}";
+        http.sendTo(GATEWAY, "POST /_aliases", swap, null, swapped -> {});
+        world.runFor(Duration.ofMillis(100));
+        world.await(producer.append(List.of(
+                Write.upsert("other", firstId(each -> ownerOf("other", each).equals(GATEWAY)), "{}"))));
+        world.await(producer.append(List.of(Write.upsert("shop", id, "{\"price\":2}"))));
+        CompletableFuture<Http.Answer> second = new CompletableFuture<>();
+        http.sendTo("writer-2", "PUT /shop/_doc/" + id, "{\"price\":3}", null, second::complete);
+        world.runFor(Duration.ofMillis(100));
+        deaf.lift();
+
+        assertThat(world.await(second).isOk()).isTrue();
+        assertThat(http.await("GET /shop/_source/" + id, "").path("price").intValue())
+                .as("the price of the later write")
+                .isEqualTo(3);
+    }
+
+    private String idThatASwapTakesFromTheSecondWriter() {
+        http.await("PUT /green", "");
+        world.runFor(MOMENT);
+        return firstId(id ->
+                ownerOf("blue", id).equals("writer-2") && ownerOf("green", id).equals(GATEWAY));
+    }
+
+    private static String firstId(Predicate<String> wanted) {
+        return IntStream.range(0, 1000)
+                .mapToObj(Integer::toString)
+                .filter(wanted)
+                .findFirst()
+                .orElseThrow();
     }
 
     private String ownerOf(String index, String id) {
@@ -452,6 +523,25 @@ class NameChangesTest {
         http.await("PUT /green", "{\"aliases\":{\"shop\":{\"is_write_index\":true}}}");
 
         assertThat(keyed("POST /shop/_doc", "{}").json()).isEqualTo(first.json());
+    }
+
+    /** Release 0.2.0 kept no history of an alias. */
+    @Test
+    @KnownBug(id = "wrong-15", failsWith = "the answer to the resend")
+    void alsoIfThatReleaseHasMovedIt() {
+        http.await("PUT /green", "");
+        Http.Answer first = keyed("POST /blue/_doc", "{}");
+        NameChange swap = new NameChange(cluster.state());
+        AliasScene.pointing("green").accept(swap);
+        Command.Put command = swap.command(new ProducerId(0, 0));
+        Map<String, byte[]> writes = new TreeMap<>(command.writes());
+        assertThat(writes.remove("former/shop")).isNotNull();
+        world.await(cluster.attach("old").metadata().commit(new Command.Put(command.expected(), writes, List.of())));
+        world.runFor(MOMENT);
+
+        assertThat(keyed("POST /shop/_doc", "{}").json())
+                .as("the answer to the resend")
+                .isEqualTo(first.json());
     }
 
     @Test

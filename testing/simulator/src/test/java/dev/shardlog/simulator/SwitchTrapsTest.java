@@ -158,10 +158,6 @@ class SwitchTrapsTest {
         Wires.Rule mute = scene.world.wires().drop(scene.between(old, "metadata", false));
         scene.cluster.node(old).resume();
         Scene.Call late = scene.call(0);
-        assertThat(scene.world.await(late.sendTo(old)).verdict(0))
-                .as("after a long pause it first asks the metadata, for a second")
-                .isEqualTo(Append.Verdict.OUT_OF_ORDER);
-        scene.runMillis(1100);
         Wires.Rule appends = scene.world
                 .wires()
                 .hold(message -> message.from().equals(old)

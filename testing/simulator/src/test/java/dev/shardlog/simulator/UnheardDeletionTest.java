@@ -5,26 +5,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
-import dev.shardlog.cluster.Role;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.mapping.Reservations;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The only writer misses a deletion, which gets 503. Its caller then fills the index anew. */
+/** The only writer misses a deletion, which gets 503. Its caller then fills the index anew, and none of that may vanish. */
 class UnheardDeletionTest {
     private static final String WRITER = "writer-1";
     private static final int WRITES = 12;
+    private static final String REFUSED = "nothing was deleted";
+    private static final String STORED = "the change is stored";
+    private static final String SWAP = """
+            {"actions":[{"add":{"index":"next","alias":"shop"}},{"remove_index":{"index":"shop"}}]}""";
 
     private final World world = new World(1);
     private final SimCluster cluster =
@@ -56,91 +62,136 @@ class UnheardDeletionTest {
                                                 && message.to().startsWith(other))));
     }
 
-    private void deleteInVain() {
-        askInVain("DELETE /shop", "");
+    private CompletableFuture<Http.Answer> ask(String route, String body) {
+        return http.askPatiently("indexer-1", route, body);
     }
 
-    private void askInVain(String route, String body) {
-        CompletableFuture<Http.Answer> deleted = new CompletableFuture<>();
-        http.sendTo("indexer-1", route, body, null, deleted::complete);
-        world.runFor(Duration.ofSeconds(12));
-        assertThat(world.await(deleted).isOk()).isFalse();
-        assertThat(Names.isClearing(cluster.state(), "shop")).isTrue();
+    private void assertFails(CompletableFuture<Http.Answer> answer, String reason) {
+        assertThat(world.await(answer).status()).isEqualTo(503);
+        assertThat(answer.join().json().at("/error/reason").asString()).contains(reason);
     }
 
-    private void assertKept(CompletableFuture<List<Ack>> acks) {
+    private Wires.Rule holdWarning(boolean answer) {
+        Wires.Rule held = world.wires()
+                .hold(message -> message.request() instanceof EndingNames ending
+                        && !ending.names().isEmpty()
+                        && message.answer() == answer);
+        world.runUntil(Duration.ofSeconds(1), "the warning", () -> held.hits() > 0);
+        return held;
+    }
+
+    /** The document from before is there if, and only if, the answer said that nothing was deleted. */
+    private void assertKept(CompletableFuture<List<Ack>> acks, CompletableFuture<Http.Answer> deletion) {
         world.await(acks);
         world.runFor(Duration.ofSeconds(15));
         world.await(producer.append(List.of(Write.upsert("shop", "last", "{}"))));
         http.await("POST /shop/_refresh", "");
         assertThat(http.await("GET /shop/_count", "").path("count").intValue())
                 .as("the writes that were sent after the deletion's answer")
-                .isEqualTo(WRITES + 1);
+                .isEqualTo(WRITES + 1 + (deletion.join().json().toString().contains(REFUSED) ? 1 : 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingIsDeletedWhileNobodyReachesAWriter(boolean bySwap) {
+        http.await("PUT /next", "");
+        Wires.Rule cut = cutWriterFrom("metadata", "indexer");
+        CompletableFuture<Http.Answer> deletion = bySwap ? ask("POST /_aliases", SWAP) : ask("DELETE /shop", "");
+        world.await(deletion);
+        CompletableFuture<List<Ack>> acks = write("shop");
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(acks).isCompleted();
+        cut.lift();
+
+        assertKept(acks, deletion);
+        assertFails(deletion, REFUSED);
+        http.await("DELETE /shop", "");
     }
 
     @Test
-    void aWriterThatWakesCatchesUpBeforeItLogs() {
+    void norWhileItIsPaused() {
         cluster.node(WRITER).pause();
-        world.wires().drop(message -> message.request() instanceof EndingNames);
         Wires.Rule news = world.wires()
                 .hold(message -> message.to().equals(WRITER) && message.from().startsWith("metadata"));
-        deleteInVain();
+        CompletableFuture<Http.Answer> deletion = ask("DELETE /shop", "");
+        assertFails(deletion, REFUSED);
         CompletableFuture<List<Ack>> acks = write("shop");
         world.runFor(Duration.ofMillis(50));
         cluster.node(WRITER).resume();
         world.runFor(Duration.ofMillis(300));
         news.lift();
 
-        assertKept(acks);
+        assertKept(acks, deletion);
     }
 
     @Test
-    void butNotForLongWhileTheMetadataIsDown() {
-        cluster.node(WRITER).pause();
-        cluster.names(Role.METADATA).forEach(name -> cluster.node(name).kill());
-        world.runFor(Duration.ofSeconds(10));
-        cluster.node(WRITER).resume();
+    void norIfItIsLostJustBeforeTheWarning() {
+        Wires.Rule deaf = cutWriterFrom("metadata");
+        CompletableFuture<Http.Answer> deletion = ask("DELETE /shop", "");
+        holdWarning(false);
+        Wires.Rule cut = cutWriterFrom("indexer");
+        assertFails(deletion, REFUSED);
+        CompletableFuture<List<Ack>> acks = write("shop");
+        world.await(acks);
+        deaf.lift();
+        cut.lift();
 
+        assertKept(acks, deletion);
+    }
+
+    @Test
+    void oneThatIsLostJustAfterItHoldsTheName() {
+        Wires.Rule deaf = cutWriterFrom("metadata");
+        CompletableFuture<Http.Answer> deletion = ask("DELETE /shop", "");
+        holdWarning(true).lift();
+        world.runUntil(Duration.ofSeconds(1), "the deletion", () -> Names.isClearing(cluster.state(), "shop"));
+        Wires.Rule cut = cutWriterFrom("indexer");
+        assertFails(deletion, STORED);
         CompletableFuture<List<Ack>> acks = write("shop");
         world.runFor(Duration.ofSeconds(3));
-        assertThat(acks).isCompleted();
+        deaf.lift();
+        cut.lift();
+
+        assertKept(acks, deletion);
     }
 
-    @Test
-    void oneThatIsCutOffFromTheMetadataHoldsOnlyThatName() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatIsCutOffFromTheMetadataHoldsOnlyThatName(boolean bySwap) {
+        http.await("PUT /next", "");
         Wires.Rule cut = cutWriterFrom("metadata");
-        deleteInVain();
+        CompletableFuture<Http.Answer> deletion = bySwap ? ask("POST /_aliases", SWAP) : ask("DELETE /shop", "");
+        assertFails(deletion, STORED);
         CompletableFuture<List<Ack>> others = write("other");
         CompletableFuture<List<Ack>> acks = others.thenCompose(done -> write("shop"));
         world.runFor(Duration.ofSeconds(3));
         assertThat(others).isCompleted();
         cut.lift();
 
-        assertKept(acks);
+        assertKept(acks, deletion);
     }
 
     @Test
-    void soItDoesWhenASwapDeletesTheIndex() {
-        http.await("PUT /next", "");
-        Wires.Rule cut = cutWriterFrom("metadata");
-        askInVain("POST /_aliases", """
-                {"actions":[{"add":{"index":"next","alias":"shop"}},{"remove_index":{"index":"shop"}}]}""");
+    void aDeletionIsStoredAndFinishedLaterIfOnlyTheBackendsAreDown() {
+        Wires.Rule cut = cutWriterFrom("broker", "object");
+        CompletableFuture<Http.Answer> deletion = ask("DELETE /shop", "");
+        assertFails(deletion, STORED);
         CompletableFuture<List<Ack>> acks = write("shop");
-        world.runFor(Duration.ofSeconds(3));
         cut.lift();
 
-        assertKept(acks);
+        assertKept(acks, deletion);
     }
 
     @Test
-    @KnownBug(id = "loss-2", failsWith = "sent after the deletion's answer")
-    void norIsAnythingLostIfNoGatewayReachesItEither() {
-        Wires.Rule cut = cutWriterFrom("metadata", "indexer");
-        deleteInVain();
+    void theReservationOfANodeThatHasGoneDoesNotHoldUpTheNextIndex() {
+        SimCluster.Running gone = cluster.attach("gone");
+        world.runFor(Duration.ofSeconds(1));
+        world.await(gone.metadata()
+                .commit(Reservations.reserve(cluster.state(), Reservations.RESERVED + "gone", Set.of("shop"))));
+        http.await("DELETE /shop", "");
         CompletableFuture<List<Ack>> acks = write("shop");
-        world.runFor(Duration.ofSeconds(3));
-        cut.lift();
+        world.runFor(Duration.ofSeconds(1));
 
-        assertKept(acks);
+        assertThat(acks).isCompleted();
     }
 }

@@ -6,7 +6,6 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.protocol.Aliases;
-import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;
@@ -59,10 +58,6 @@ public final class AliasHistory {
             known = new Aliases(byName.isEmpty() ? version : Math.max(version, UNVERSIONED), byName, ending(state));
         }
         return known;
-    }
-
-    public static EndingNames endingNames(ClusterState state) {
-        return new EndingNames(storedVersion(state), ending(state));
     }
 
     private static Set<String> ending(ClusterState state) {

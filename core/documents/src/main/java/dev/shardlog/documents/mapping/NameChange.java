@@ -28,7 +28,7 @@ public final class NameChange {
     private final Map<String, Long> expected = new TreeMap<>();
     private final Map<String, byte[]> writes = new TreeMap<>();
     private final Map<String, Map<String, Names.Target>> aliases = new TreeMap<>();
-    private final List<String> removals = new ArrayList<>();
+    private final Set<String> removals = new TreeSet<>();
     private final Set<String> created = new TreeSet<>();
     private final Set<String> deleted = new TreeSet<>();
     private @Nullable Map<String, Set<String>> aliasesByIndex;
@@ -102,8 +102,12 @@ public final class NameChange {
         return allIndexes != null || !freeNames().isEmpty();
     }
 
-    /** The names that it gives to aliases, and that are neither index nor alias yet. They need {@link Reservations}. */
-    public Set<String> freeNames() {
+    public Reservations.Claim claim() {
+        return new Reservations.Claim(freeNames(), new TreeSet<>(deleted));
+    }
+
+    /** The names that it gives to aliases, and that are neither index nor alias yet. */
+    private Set<String> freeNames() {
         Set<String> free = new TreeSet<>(aliases.keySet());
         free.removeIf(name -> targets(name).isEmpty() || !isFree(name));
         return free;
@@ -220,8 +224,10 @@ public final class NameChange {
         if (state.values(Names.NAMES).size() + newNames > Names.MAX_NAMES) {
             throw Failure.invalid(Names.FULL);
         }
+        // Those of other requests, whose nodes may have gone, would hold up the writes to the next index of that name.
+        removals.addAll(Reservations.keysOf(state, deleted));
         Names.takeTurn(state, expected, writes);
-        return new Command.Put(expected, writes, removals);
+        return new Command.Put(expected, writes, List.copyOf(removals));
     }
 
     private void checkAlias(String alias, List<Names.Target> targets) {

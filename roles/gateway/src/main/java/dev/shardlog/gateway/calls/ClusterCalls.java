@@ -3,6 +3,7 @@ package dev.shardlog.gateway.calls;
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.cluster.Preflight;
+import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.runtime.Address;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,9 @@ public interface ClusterCalls {
 
     /** Completes once no shard can log a new write by aliases older than {@code version}. */
     CompletableFuture<?> fenceAliases(long version, long deadlineNs);
+
+    /** Completes once each shard's owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
+    CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs);
 
     /** Records from exactly {@code from}, or none after {@code wait}. */
     CompletableFuture<Excerpt> read(int shard, long from, int maxBytes, Duration wait);

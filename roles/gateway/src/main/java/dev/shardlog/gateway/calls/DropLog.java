@@ -3,6 +3,7 @@ package dev.shardlog.gateway.calls;
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
@@ -20,6 +21,11 @@ public record DropLog(ClusterCalls cluster) implements IndexClient.Log {
     public CompletableFuture<List<Ack>> append(ProducerId producer, List<Write> drops, long deadlineNs) {
         return cluster.append(new Numbered(producer, 1, drops, deadlineNs, Numbered.Sender.CLIENT))
                 .thenApply(Appended::all);
+    }
+
+    @Override
+    public CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs) {
+        return cluster.warn(ending, epochs, deadlineNs);
     }
 
     @Override

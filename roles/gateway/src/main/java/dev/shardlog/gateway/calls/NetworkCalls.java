@@ -7,6 +7,7 @@ import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Preflight;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.loglet.Backend;
+import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
@@ -45,6 +46,11 @@ public final class NetworkCalls implements ClusterCalls {
     @Override
     public CompletableFuture<Appended> append(Numbered request) {
         return router.append(request);
+    }
+
+    @Override
+    public CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs) {
+        return router.warn(ending, epochs, deadlineNs);
     }
 
     @Override
