@@ -46,9 +46,10 @@ It also found that a repeated alias held up every mapping. A mapping now yields 
 
 **Two leads from reading.** `_append` did not ask whether a stall had outlasted its caller, and in the simulator overwrote a later write; it now asks. And since the narrowing, a refused or idle order overtakes no mapping or commit, though the manual said so.
 That undoes nothing: both only add, and get 404 if their index or consumer is absent. Having them yield would bring back the second tester's starvation, so the manual now says what they yield to.
+One case did harm: a late mapping landed on the index that a write had made after a deletion's 404. It now yields to that deletion (`aLateMappingYieldsToADeletionThatFoundNoIndex`).
 
 **A fourth tester** had a deletion with a version lie in a paused node, gave up on it, and added a field. The deletion then took the index; a consumer's removal did the like after a commit. A mapping that adds a field now overtakes a deletion; after a fifth tester's try, also through an alias, and a `remove_index`.
-An order with a version is dropped too if it has lain through a stall of 2 s and its connection is closed. A commit still overtakes no removal, or a busy consumer could never be dropped; the manual says so.
+An order with a version is dropped too if it has lain through a stall of 2 s and its connection is closed. A commit still overtakes no removal, or a busy consumer could never be dropped; the manual says so. That undoes no order: such a removal has had no answer from any node, and registering again overtakes it.
 
 ## What is left
 

@@ -13,7 +13,7 @@ Suspicions that readings had left untried. Each was forced in the simulator or a
 | A sealer misses a lone witness of a tail | Only a follower heard, and it answers 50 ms late | The shard opened short. The sealer now gives the others 0.2 s after a majority, which a takeover from a dead service pays while a member is silent: `LostTailTest` |
 | A stale host vouches for a lone member | Two of three nodes on one host | The member passed: [loss-6](../bugs/loss-6.md) |
 | An `_append` goes on after a stall and a hang-up | A pause of 0.6 s | It overwrote a later write: [loss-1](../bugs/loss-1.md) |
-| A late mapping or commit undoes a refused order | After a deletion that found nothing | Nothing was undone. The manual said too much, and is corrected |
+| A late mapping or commit undoes a refused order | After a deletion that found nothing | Nothing was undone, but the mapping could land on an index that a write had made since. It now yields |
 | A drain fills its target | 4 MiB into disks of 3 | It did: [hang-18](../bugs/hang-18.md) |
 
 ## Suspected guards

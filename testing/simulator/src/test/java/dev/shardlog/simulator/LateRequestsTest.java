@@ -482,6 +482,15 @@ final class LateRequestsTest {
     }
 
     @Test
+    void aLateMappingYieldsToADeletionThatFoundNoIndex() {
+        HttpHeaders headers = asOfNow();
+        assertThat(ask("DELETE /blue").status()).isEqualTo(404);
+        doing("PUT /blue/_doc/1 {}").run();
+        String mapping = "PUT /blue/_mapping {'properties':{'a':{'type':'long'}}}";
+        assertThat(world.await(send(SLOW, mapping, headers, false)).status()).isEqualTo(503);
+    }
+
+    @Test
     void aLateDeletionYieldsToAMappingThroughAnAlias() {
         doing("PUT /blue", "PUT /blue/_alias/shop").run();
         HttpHeaders headers = asOfNow();

@@ -82,6 +82,12 @@ public final class OrderSubjects {
                         concat(concat(yieldsTo, aliases), List.of(ANY_ALIAS)));
     }
 
+    /** Even one that finds no index overtakes a mapping, which could else land on the index that a later write makes. */
+    public static Subjects deletion(ApiCall call) {
+        Subjects subjects = indexes(call);
+        return new Subjects(subjects.overtakes(), concat(subjects.yieldsTo(), changed(inPath(call))));
+    }
+
     /**
      * Changes of different aliases can come in any order. One that has a pattern or deletes an index is about every alias, and
      * about the indexes that it names. A pattern names every index.
