@@ -42,4 +42,5 @@ A script that saves samples again as people and spreadsheets do gave 169 variant
 **What those mends broke.** The next tester split a file at the bars in its cells, since one ragged row made a tie; a delimiter now wins one only if it splits as many rows as the comma. (Asking that it split every row let a title line give the tie back, as another tester found.) An order with a `status` was refused as a page, so
 such names count only beside a `page`, or a list called `data` or the like. A row that resembles the header now loads with `--header-line`. No tester has tried their last form.
 
-**Open:** `--dry-run` passes a code of 20 digits that a dynamic field then rejects, with status 1. `_mapping` does not say that a field is dynamic, and saying so would be a new interface. Its test is expected to fail.
+**`--dry-run` passed a code of 20 digits** that a dynamic field then rejected, since OpenSearch's form of a mapping does not say that a number is dynamic. `GET /_log/mappings/NAME` now does, also to a `read` token, and `load` asks nothing else.
+So a dry run now also exits 1 for fractions in a declared whole number, as the real run does. The tests are `MisreadingTest.aDryRunRejectsACodeThatADynamicFieldCannotHold` and `EndToEndTest`.

@@ -193,7 +193,10 @@ public final class IndexClient {
                     }
                     return index;
                 })
-                .thenCompose(this::mapping);
+                .thenCompose(index -> access.read(
+                        index,
+                        (state, indexes) ->
+                                byIndex(indexes, (mapping, json) -> json.setAll(MappingJson.renderWhole(mapping)))));
     }
 
     private static JsonReply byIndex(List<Mapping> indexes, BiConsumer<Mapping, ObjectNode> render) {

@@ -128,6 +128,15 @@ class EndToEndTest {
         try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
             assertHolds(api, acked, THERE_AND_BACK);
         }
+        loadAsADryRunForetells();
+    }
+
+    private void loadAsADryRunForetells() throws IOException {
+        succeeds("load cards " + Files.writeString(dir.resolve("first.jsonl"), "{\"id\":\"a\",\"code\":1.5}"));
+        Path second =
+                Files.writeString(dir.resolve("second.jsonl"), "{\"id\":\"b\",\"code\":\"89490200001234567891\"}");
+        assertThat(fails("load cards " + second + " --dry-run")).contains("1 of 1 rows were rejected");
+        assertThat(fails("load cards " + second)).contains("1 of 1 rows were rejected");
     }
 
     private void steerASwitchInWaves() {

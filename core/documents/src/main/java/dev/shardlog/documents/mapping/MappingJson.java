@@ -10,10 +10,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Mappings as OpenSearch's API spells them. */
 public final class MappingJson {
+    private static final String DYNAMIC_NUMBERS = "dynamic_numbers";
+
     private static final int MAX_MULTI_FIELDS = 8;
 
     private MappingJson() {}
@@ -107,6 +110,29 @@ public final class MappingJson {
             parent.withObjectProperty("properties").set(path.substring(path.lastIndexOf('.') + 1), rendered.get(path));
         });
         return root;
+    }
+
+    /** With what OpenSearch's form has no word for: which numbers were not declared, and so take other values. */
+    public static ObjectNode renderWhole(Mapping mapping) {
+        ObjectNode json = Json.object().set("mappings", render(mapping));
+        ArrayNode dynamic = json.putArray(DYNAMIC_NUMBERS);
+        mapping.fields().entrySet().stream()
+                .filter(field -> field.getValue().dynamicNumber())
+                .map(Map.Entry::getKey)
+                .sorted()
+                .forEach(dynamic::add);
+        return json;
+    }
+
+    /** Reads what {@link #renderWhole} gives. */
+    public static Map<String, Field> parseWhole(JsonNode json) {
+        Map<String, Field> fields = parse(Json.object().set("mappings", json.path("mappings")));
+        for (JsonNode path : json.path(DYNAMIC_NUMBERS)) {
+            fields.computeIfPresent(
+                    path.asString(),
+                    (same, field) -> field.type() == FieldType.LONG ? Field.DYNAMIC_LONG : Field.DYNAMIC_DOUBLE);
+        }
+        return fields;
     }
 
     private static ObjectNode render(Field field) {

@@ -2,6 +2,7 @@ package dev.shardlog.gateway.documents;
 
 import static dev.shardlog.gateway.http.Permission.OPERATE;
 import static dev.shardlog.gateway.http.Permission.READ;
+import static dev.shardlog.gateway.http.Permission.READ_OR_WRITE;
 import static dev.shardlog.gateway.http.Permission.WRITE;
 
 import dev.shardlog.gateway.calls.Operators;
@@ -27,14 +28,14 @@ public final class IndexEndpoints {
                         call -> Replies.of(by.apply(call).create(call.variable("index"), call.body()))));
         routes.add(READ, "GET /{index}", call -> Replies.of(indexes.describe(call.indexes())));
         routes.add(
-                WRITE,
+                READ_OR_WRITE,
                 "GET /_log/mappings/{name}",
                 call -> Replies.of(indexes.mappingForWrites(call.variable("name"))));
         routes.add(
                 OPERATE,
                 "DELETE /{index}",
                 operators.order(
-                        OrderSubjects::indexes,
+                        OrderSubjects::deletion,
                         call -> Replies.of(
                                 by.apply(call).delete(call.indexes(), call.flag("ignore_unavailable", false)))),
                 "ignore_unavailable");

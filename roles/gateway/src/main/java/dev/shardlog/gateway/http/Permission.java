@@ -10,6 +10,7 @@ public enum Permission {
     READ(Right.READ),
     WRITE(Right.WRITE),
     OPERATE(Right.OPERATE),
+    READ_OR_WRITE(Right.READ, Right.WRITE),
     /** Looking at the cluster, but at no document. */
     MONITOR(Right.READ, Right.OPERATE),
     ANY_TOKEN(Right.READ, Right.WRITE, Right.OPERATE);

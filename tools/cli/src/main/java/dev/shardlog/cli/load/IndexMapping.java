@@ -7,7 +7,6 @@ import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.values.FieldType;
-import dev.shardlog.documents.values.Json;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,7 +20,6 @@ final class IndexMapping {
 
     private final HttpApi api;
     private final Duration patience;
-    private final String indexOrAlias;
     private final String path;
 
     /** Differs from {@link #path} once the name is known to be an alias. */
@@ -31,40 +29,23 @@ final class IndexMapping {
         this.patience = patience;
         this.api = api;
         this.path = "/" + HttpApi.escape(index);
-        this.indexOrAlias = index;
         this.pathToExtend = path;
     }
 
     /** Those of the index that takes the writes. Empty if there is none. */
     Map<String, Field> fields() {
         try {
-            JsonNode indexes = describe();
-            for (Map.Entry<String, JsonNode> index : indexes.properties()) {
-                JsonNode alias = index.getValue().path("aliases").path(indexOrAlias);
-                if (alias.path("is_write_index").asBoolean(indexes.size() == 1)) {
-                    pathToExtend = "/" + HttpApi.escape(index.getKey());
-                    return MappingJson.parse(
-                            Json.object().set("mappings", index.getValue().path("mappings")));
-                }
-            }
-            return Map.of();
+            Map.Entry<String, JsonNode> index = call("GET", "/_log/mappings" + path, "")
+                    .properties()
+                    .iterator()
+                    .next();
+            pathToExtend = "/" + HttpApi.escape(index.getKey());
+            return MappingJson.parseWhole(index.getValue());
         } catch (Failure refused) {
             if (refused.isTransient()) {
                 throw refused;
             }
             return Map.of();
-        }
-    }
-
-    /** A token may have the right to read, as for a dry run, or only the right to write. */
-    private JsonNode describe() {
-        try {
-            return call("GET", path, "");
-        } catch (Failure refused) {
-            if (refused.kind() != Failure.Kind.DENIED) {
-                throw refused;
-            }
-            return call("GET", "/_log/mappings" + path, "");
         }
     }
 

@@ -127,8 +127,13 @@ public final class LoadCommand extends CliCommand {
             warn("note: no cluster was asked, so the rows are checked as for a new index");
         }
         DocumentFile documents = untyped.into(existing);
-        Mapping mapping = new Mapping(index, 0, settle(FieldTypes.of(documents), existing));
-        return new Loader(new DryRun(mapping, out), index, documents, new Report(null)).run();
+        FieldTypes types = FieldTypes.of(documents);
+        Mapping mapping = new Mapping(index, 0, settle(types, existing));
+        Loader.Progress done = new Loader(new DryRun(mapping, out), index, documents, new Report(null)).run();
+        if (done.loaded() > 0) {
+            checkNoFractionWasCut(types, existing);
+        }
+        return done;
     }
 
     /** Shows the types that the file's fields will have, and returns them with the index's other fields. */
@@ -160,10 +165,9 @@ public final class LoadCommand extends CliCommand {
         });
     }
 
-    /** A mapping does not show whether its whole numbers would widen, so this is known only afterwards. */
     private static void checkNoFractionWasCut(FieldTypes types, Map<String, Field> mapped) {
         mapped.forEach((path, field) -> {
-            if (WHOLE_TYPES.contains(field.type()) && types.lineOfFraction(path) > 0) {
+            if (WHOLE_TYPES.contains(field.type()) && !field.dynamicNumber() && types.lineOfFraction(path) > 0) {
                 throw Failure.invalid("the index maps '" + path + "' as "
                         + field.type().label() + ", so filters and sums drop fractions like that on line "
                         + types.lineOfFraction(path) + "; load the file into a new index");

@@ -9,10 +9,8 @@ import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.values.FieldType;
-import dev.shardlog.documents.values.Json;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Bytes;
-import dev.shardlog.testkit.KnownBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -240,10 +238,9 @@ class MisreadingTest implements RowSink {
     }
 
     @Test
-    @KnownBug(id = "wrong-11", failsWith = "rejected by the dry run")
     void aDryRunRejectsACodeThatADynamicFieldCannotHold() {
         Mapping real = new Mapping("shop", 0, Map.of("code", Field.DYNAMIC_DOUBLE));
-        Map<String, Field> told = MappingJson.parse(Json.object().set("mappings", MappingJson.render(real)));
+        Map<String, Field> told = MappingJson.parseWhole(MappingJson.renderWhole(real));
         PrintWriter out = new PrintWriter(Writer.nullWriter());
         List<Write> row = List.of(Write.upsert("shop", "b", "{\"code\":\"89490200001234567891\"}"));
         assertThat(new DryRun(real, out).apply(row).join().rejected()).hasSize(1);
