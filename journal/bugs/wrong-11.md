@@ -42,5 +42,14 @@ A script that saves samples again as people and spreadsheets do gave 169 variant
 **What those mends broke.** The next tester split a file at the bars in its cells, since one ragged row made a tie; a delimiter now wins one only if it splits as many rows as the comma. (Asking that it split every row let a title line give the tie back, as another tester found.) An order with a `status` was refused as a page, so
 such names count only beside a `page`, or a list called `data` or the like. A row that resembles the header now loads with `--header-line`. No tester has tried their last form.
 
+**The next tester,** a model, found more. Each has a test in `MisreadingTest`.
+
+| File | Mend |
+|---|---|
+| A ragged row let a long list in the cells win as the delimiter, which made a title of the header | A delimiter loses to one that finds a header above its own, and splits more rows. A tab wins if it splits as many |
+| A second header with a new first column, in capitals, or under `--header-line`; a second title | Any cells count, in any case. Under that option, it takes a word below a number too. The title is rejected (`CsvParts`), for one more read of a file that has titles |
+| Seconds with a fraction in a date; long codes in a declared `double` | Rejected |
+| Pages with a list of `links`, or a `size` | More names. The list still has an end |
+
 **`--dry-run` passed a code of 20 digits** that a dynamic field then rejected, since OpenSearch's form of a mapping does not say that a number is dynamic. `GET /_log/mappings/NAME` now does, also to a `read` token, and `load` asks nothing else.
 So a dry run now also exits 1 for fractions in a declared whole number, as the real run does. The tests are `MisreadingTest.aDryRunRejectsACodeThatADynamicFieldCannotHold` and `EndToEndTest`.

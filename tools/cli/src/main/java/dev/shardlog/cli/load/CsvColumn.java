@@ -1,5 +1,6 @@
 package dev.shardlog.cli.load;
 
+import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.values.FieldType;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class CsvColumn {
     }
 
     private final String name;
+    private final @Nullable Field known;
     private final @Nullable FieldType mapped;
     private final String field;
     private final String nameShape;
@@ -56,9 +58,10 @@ final class CsvColumn {
     private @Nullable String firstOddity;
     private @Nullable String firstAmbiguity;
 
-    /** @param mapped the type that the index has for the field, if any */
-    CsvColumn(String name, String field, char delimiter, @Nullable FieldType mapped) {
-        this.mapped = mapped;
+    /** @param known what the index has for the field, if anything */
+    CsvColumn(String name, String field, char delimiter, @Nullable Field known) {
+        this.known = known;
+        this.mapped = known == null ? null : known.type();
         this.field = field;
         this.nameShape = name.matches(".*[0-9].*[0-9].*") ? shape(name) : "";
         this.name = name;
@@ -175,7 +178,7 @@ final class CsvColumn {
     @Nullable
     String misreading(String cell) {
         String value = cell.strip();
-        String misread = Misreadings.ofText(field, mapped, value);
+        String misread = Misreadings.ofText(field, known, value);
         if (misread != null || mapped == null || mapped == FieldType.DATE || !mapped.isNumeric()) {
             return misread;
         }

@@ -55,6 +55,17 @@ record CsvLayout(
             throw new Unreadable(
                     "it is neither JSON nor a table whose cells are separated by commas, semicolons, tabs or bars; --delimiter names another");
         }
+        int titleRows = titleRows(rows);
+        if (titleRows > 0 && mayBeHeader(rows.get(titleRows - 1), width)) {
+            throw new Unreadable(
+                    "line " + rows.get(titleRows - 1).line() + " may be a title, or a header that leaves its last"
+                            + " columns unnamed; point to the header with --header-line");
+        }
+        return below(rows, titleRows, delimiter, quotes, true);
+    }
+
+    private static int titleRows(List<Row> rows) {
+        int width = commonestWidth(rows);
         int columns = rows.stream()
                 .filter(row -> row.cells().size() == width)
                 .mapToInt(Row::filled)
@@ -64,12 +75,7 @@ record CsvLayout(
         while (isTitle(rows.get(titleRows), columns)) {
             titleRows++;
         }
-        if (titleRows > 0 && mayBeHeader(rows.get(titleRows - 1), width)) {
-            throw new Unreadable(
-                    "line " + rows.get(titleRows - 1).line() + " may be a title, or a header that leaves its last"
-                            + " columns unnamed; point to the header with --header-line");
-        }
-        return below(rows, titleRows, delimiter, quotes, true);
+        return titleRows;
     }
 
     static char delimiterOf(String start, ReadOptions options) {
@@ -100,9 +106,11 @@ record CsvLayout(
 
     /** Whether a space follows each delimiter, as in a file that was typed. Otherwise spaces belong to the text. */
     boolean padded() {
-        return header != null
-                && header.cells().size() > 1
-                && header.cells().stream().skip(1).allMatch(cell -> cell.startsWith(" "));
+        return header != null && isPadded(header);
+    }
+
+    private static boolean isPadded(Row row) {
+        return row.cells().size() > 1 && row.cells().stream().skip(1).allMatch(cell -> cell.startsWith(" "));
     }
 
     private static boolean isOneColumn(List<Row> rows) {
@@ -111,33 +119,77 @@ record CsvLayout(
     }
 
     /** A title, or a label and its value, fills far fewer cells than the table has columns. A header may leave out its first name. */
-    private static boolean isTitle(Row row, int columns) {
+    static boolean isTitle(Row row, int columns) {
         boolean namesTheRest = columns > 2 && row.cells().getFirst().isBlank() && row.filled() == columns - 1;
         return !namesTheRest && row.filled() < columns && (row.filled() <= 2 || row.filled() <= columns / 2);
     }
 
-    /** The one that splits the most rows alike. Failing that, as when rows leave off their empty cells, the one that splits all. */
-    private static char likeliestDelimiter(String start, Quotes quotes) {
-        char best = ',';
-        long bestScore = 0;
-        long bestSplit = 0;
-        for (int i = 0; i < DELIMITERS.length(); i++) {
-            List<Row> rows = sample(start, DELIMITERS.charAt(i), quotes);
+    /** The first rows of a file, as one delimiter splits them. */
+    private record Reading(char delimiter, List<Row> rows) {
+        long alike() {
             int width = commonestWidth(rows);
-            long alike =
-                    rows.stream().filter(row -> row.cells().size() == width).count();
-            long split = rows.stream().filter(row -> row.cells().size() > 1).count();
-            boolean splitsAll = split > 0 && split == rows.size();
-            long score =
-                    width > 1 && 2 * alike >= rows.size() ? alike * CsvCells.MAX_COLUMNS + width : splitsAll ? 1 : 0;
-            // Commas are common in cells, so they lose a tie with a delimiter that splits as many rows.
-            if (score > bestScore || (score > 0 && score == bestScore && best == ',' && split >= bestSplit)) {
-                bestSplit = split;
-                best = DELIMITERS.charAt(i);
-                bestScore = score;
-            }
+            return rows.stream().filter(row -> row.cells().size() == width).count();
         }
-        return best;
+
+        long split() {
+            return rows.stream().filter(row -> row.cells().size() > 1).count();
+        }
+
+        boolean isTable() {
+            return commonestWidth(rows) > 1 && 2 * alike() >= rows.size();
+        }
+
+        /** By the rows that it splits alike. Failing that, as when rows leave off their empty cells, by whether it splits all. */
+        long score() {
+            if (isTable()) {
+                return alike() * CsvCells.MAX_COLUMNS + commonestWidth(rows);
+            }
+            return split() > 0 && split() == rows.size() ? 1 : 0;
+        }
+
+        /** Commas are common in cells, so they lose a tie with a delimiter that splits as many rows. Tabs are so rare that they need none. */
+        boolean beats(Reading other) {
+            boolean splitsAsMany = split() >= other.split();
+            return score() > other.score()
+                    || (score() > 0 && score() == other.score() && other.delimiter == ',' && splitsAsMany)
+                    || (delimiter == '\t' && isTable() && splitsAsMany);
+        }
+
+        Reading belowTitles() {
+            return new Reading(delimiter, rows.subList(titleRows(rows), rows.size()));
+        }
+
+        /** Whether the other only splits a column of lists. It then takes the header for a title, and may still have fewer ragged rows. */
+        boolean hasHeaderAbove(Reading other) {
+            if (!isTable() || !other.isTable()) {
+                return false;
+            }
+            Reading own = belowTitles();
+            Reading others = other.belowTitles();
+            Row header = own.rows.getFirst();
+            long otherLine = others.rows.getFirst().line();
+            return header.line() < otherLine
+                    && own.rows.stream()
+                            .anyMatch(row ->
+                                    row.line() == otherLine && row.cells().size() > 1)
+                    && own.split() > others.split()
+                    && (!isPadded(header) || isPadded(own.rows.getLast()));
+        }
+    }
+
+    private static char likeliestDelimiter(String start, Quotes quotes) {
+        List<Reading> readings = DELIMITERS
+                .chars()
+                .mapToObj(each -> new Reading((char) each, sample(start, (char) each, quotes)))
+                .toList();
+        Reading evenest = readings.stream()
+                .reduce((best, next) -> next.beats(best) ? next : best)
+                .orElseThrow();
+        return readings.stream()
+                .filter(reading -> reading.hasHeaderAbove(evenest))
+                .max(Comparator.comparingLong(Reading::score))
+                .orElse(evenest)
+                .delimiter();
     }
 
     private static int commonestWidth(List<Row> rows) {

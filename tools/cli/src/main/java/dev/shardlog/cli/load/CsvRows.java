@@ -3,7 +3,6 @@ package dev.shardlog.cli.load;
 import dev.shardlog.cli.load.CsvCells.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.Reader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -23,26 +22,28 @@ final class CsvRows {
 
     private final DocumentFile file;
     private final CsvLayout layout;
+    private final Row header;
+    private final CsvParts parts;
     private final RowBuilder documents;
     private final List<CsvColumn> columns = new ArrayList<>();
 
     /** The last that the first pass has read. A row is observed once it is known whether another follows. */
     private @Nullable Row last;
 
-    CsvRows(DocumentFile file, CsvLayout layout, RowBuilder documents) {
+    CsvRows(DocumentFile file, CsvLayout layout, Row header, RowBuilder documents) {
+        this.header = header;
+        this.parts = new CsvParts(file, layout, header);
         this.file = file;
         this.layout = layout;
         this.documents = documents;
     }
 
     void read() throws IOException {
-        Row header = layout.header();
-        if (header == null) {
-            return;
-        }
-        nameColumns(header);
+        nameColumns();
         StrayQuotes strayQuotes = new StrayQuotes(layout.delimiter(), columns.size());
-        forEachDataRow(header, () -> {}, row -> {
+        parts.findTitles();
+        forEachDataRow(() -> {}, row -> {
+            parts.checkIsNoOtherHeader(row, last);
             strayQuotes.observe(row);
             Row previous = last;
             last = row;
@@ -53,7 +54,7 @@ final class CsvRows {
             strayQuotes.check();
         }
         if (layout.guessed()) {
-            checkIsNoData(header);
+            checkIsNoData();
         }
         if (columns.stream().anyMatch(column -> column.hasDecimalPoints() && !documents.holdsId(column.name()))) {
             columns.forEach(CsvColumn::notePointsElsewhere);
@@ -67,10 +68,10 @@ final class CsvRows {
                 documents.note(caveat);
             }
         }
-        forEachDataRow(header, documents::skipRepeatedHeader, this::convert);
+        forEachDataRow(documents::skipRepeatedHeader, this::convert);
     }
 
-    private void nameColumns(Row header) {
+    private void nameColumns() {
         List<String> typed = CsvHeader.names(header, layout.columns());
         Set<String> names = new LinkedHashSet<>(typed);
         Set<String> fields = new HashSet<>();
@@ -83,7 +84,7 @@ final class CsvRows {
                 documents.note("column '" + name + "' is loaded as '" + field
                         + "', since a period separates the parts of a path");
             }
-            columns.add(new CsvColumn(name, field, layout.delimiter(), file.typeOf(field)));
+            columns.add(new CsvColumn(name, field, layout.delimiter(), file.fieldOf(field)));
         }
         String idField = documents.chosenIdField();
         if (idField != null && !names.contains(idField)) {
@@ -91,7 +92,7 @@ final class CsvRows {
         }
     }
 
-    private void checkIsNoData(Row header) {
+    private void checkIsNoData() {
         for (CsvColumn column : columns) {
             if (column.nameLooksLikeData()) {
                 throw new Unreadable("line " + header.line() + " has '" + column.name() + "', which looks like data and"
@@ -100,43 +101,14 @@ final class CsvRows {
         }
     }
 
-    /** Files that were joined end to end repeat their header. */
-    private void forEachDataRow(Row header, Runnable onRepeat, Consumer<Row> action) throws IOException {
-        try (Reader text = file.open()) {
-            CsvCells.forEachRow(text, layout.delimiter(), layout.quotes(), layout.padded(), row -> {
-                if (row.line() <= header.line()) {
-                    return;
-                }
-                if (repeats(row, header)) {
-                    onRepeat.run();
-                } else {
-                    action.accept(row);
-                }
-            });
-        }
-    }
-
-    private boolean repeats(Row row, Row header) {
-        if (header.cells().stream()
-                .noneMatch(name -> name.strip().equals(row.cells().getFirst().strip()))) {
-            return false;
-        }
-        List<String> cells = row.stripped();
-        List<String> names = header.stripped();
-        if (!cells.equals(names) && new HashSet<>(cells).equals(new HashSet<>(names))) {
-            throw new Unreadable("line " + row.line()
-                    + " has the header's names in another order; load the parts of the file one by one");
-        }
-        long shared = cells.stream()
-                .filter(cell -> !cell.isEmpty() && names.contains(cell))
-                .distinct()
-                .count();
-        if (layout.guessed() && !cells.equals(names) && shared > 1 && 2 * shared >= cells.size()) {
-            throw new Unreadable(
-                    "line " + row.line()
-                            + " looks like another header; load the parts of the file one by one, or pass --header-line if it is data");
-        }
-        return cells.equals(names);
+    private void forEachDataRow(Runnable onRepeat, Consumer<Row> action) throws IOException {
+        parts.forEachRow(row -> {
+            if (parts.isHeader(row)) {
+                onRepeat.run();
+            } else {
+                action.accept(row);
+            }
+        });
     }
 
     /** A spreadsheet's sum: a label, and otherwise only figures. It has gaps, or is the last row, since Total is also a brand. */
@@ -154,7 +126,7 @@ final class CsvRows {
     }
 
     private void observe(Row row) {
-        int count = fits(row) && !isTotal(row) ? columns.size() : 0;
+        int count = fits(row) && !isTotal(row) && !parts.isTitle(row) ? columns.size() : 0;
         for (int i = 0; i < count; i++) {
             if (!row.cells().get(i).isBlank()
                     && !CsvColumn.isRoundedCode(row.cells().get(i))) {
@@ -164,6 +136,10 @@ final class CsvRows {
     }
 
     private void convert(Row row) {
+        if (parts.isTitle(row)) {
+            documents.reject(row.line(), "it looks like a title above a repeated header");
+            return;
+        }
         if (!fits(row)) {
             int cells = row.reach() > columns.size() ? row.reach() : row.cells().size();
             documents.reject(row.line(), "the header has " + columns.size() + " cells, but this row has " + cells);

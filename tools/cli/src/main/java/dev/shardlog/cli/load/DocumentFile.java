@@ -2,7 +2,6 @@ package dev.shardlog.cli.load;
 
 import dev.shardlog.cli.load.ReadOptions.Quotes;
 import dev.shardlog.documents.mapping.Field;
-import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.runtime.Failure;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
@@ -65,9 +64,8 @@ public final class DocumentFile {
 
     /** Null if the index has no such field. */
     @Nullable
-    FieldType typeOf(String field) {
-        Field known = mapped.get(field);
-        return known == null ? null : known.type();
+    Field fieldOf(String path) {
+        return mapped.get(path);
     }
 
     /** Reads every row, or throws a {@link Failure} that names the file and the cause. */
@@ -111,7 +109,11 @@ public final class DocumentFile {
                         + start.lines().findFirst().orElseThrow().replaceFirst("(.{20}).+", "$1...")
                         + "', so it is not CSV; load reads CSV, and JSON whose name does not end in .csv");
             }
-            new CsvRows(this, layout(documents), documents).read();
+            CsvLayout layout = layout(documents);
+            CsvCells.Row header = layout.header();
+            if (header != null) {
+                new CsvRows(this, layout, header, documents).read();
+            }
             return;
         }
         JsonShapes shapes;

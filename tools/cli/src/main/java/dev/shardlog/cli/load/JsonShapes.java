@@ -1,7 +1,9 @@
 package dev.shardlog.cli.load;
 
 import java.io.Reader;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -21,12 +23,14 @@ final class JsonShapes {
     private static final String SOURCE = "_source";
 
     /** What an API puts beside the list on each page. */
-    private static final Pattern PAGING = Pattern.compile(
-            "(?i)_?((current|next|prev(ious)?|last|per|has|total|num)_?){0,2}"
-                    + "(pages?|page_?(size|info|token|count|number)|paging|pagination|count|total|items_?count|limit|offset|skip|cursor|next|prev(ious)?|more|links|meta|success|ok)");
+    private static final Pattern PAGING =
+            Pattern.compile("(?i)_?((current|next|prev(ious)?|last|per|has|total|num)_?){0,2}"
+                    + "(pages?|page_?(size|info|token|count|number)|paging|pagination|count|total|items_?count|limit|offset|skip|cursor|next|prev(ious)?|more|links|meta|success|ok|pageable)"
+                    + "|(total|num|number_?of)_?(results|elements|items|records|hits|entries)|results?_?count");
 
-    /** An order has a status and a list too, so these count only beside a {@code page}, or one of {@link #RESULTS}. */
-    private static final Pattern OUTCOME = Pattern.compile("(?i)status|message|errors?|request_?id");
+    /** An order has a status and a list too, and a product a size, so these count only beside a {@code page}, or one of {@link #RESULTS}. */
+    private static final Pattern OUTCOME =
+            Pattern.compile("(?i)status|message|errors?|request_?id|size|number|first|last|sort|empty");
 
     private static final Set<String> RESULTS = Set.of("data", "result", "results", "records", "rows");
 
@@ -211,8 +215,7 @@ final class JsonShapes {
     private void copyDocument(JsonParser parser, JsonGenerator out) {
         out.writeStartObject();
         Set<String> names = new HashSet<>();
-        String wrapped = null;
-        Set<String> wrappers = new HashSet<>();
+        Map<String, String> wrappers = new HashMap<>();
         boolean isAction = false;
         while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
             String name = parser.currentName();
@@ -238,26 +241,30 @@ final class JsonShapes {
             if (name.equals(RowBuilder.RESERVED_ID)) {
                 parser.skipChildren();
             } else if (copyField(name, parser, out)) {
-                wrappers.add(name);
-                wrapped = "it only wraps a list, '" + name + "'; load the list itself, as a JSON array";
+                wrappers.put(name, "it only wraps a list, '" + name + "'; load the list itself, as a JSON array");
             } else if (mayBeAction) {
-                wrapped = "it is an action of _bulk, "
-                        + (shape == Shape.BULK ? "where a document should be" : "unlike the first row");
-                wrappers.add(name);
+                wrappers.put(
+                        name,
+                        "it is an action of _bulk, "
+                                + (shape == Shape.BULK ? "where a document should be" : "unlike the first row"));
                 isAction = shape == Shape.BULK;
             }
         }
-        if (wrapped != null
-                && names.stream()
-                        .allMatch(name -> wrappers.contains(name)
-                                || PAGING.matcher(name).matches()
-                                || ((RESULTS.containsAll(wrappers) || names.contains("page"))
-                                        && OUTCOME.matcher(name).matches()))
-                && wrappers.size() == 1
-                && (isAction || !documents.hasId())) {
-            documents.spoil(wrapped);
+        if (wrappers.size() > 1) {
+            wrappers.keySet().removeIf(name -> PAGING.matcher(name).matches());
+        }
+        if (wrappers.size() == 1 && (isAction || !documents.hasId()) && isEnvelope(names, wrappers.keySet())) {
+            wrappers.values().forEach(documents::spoil);
         }
         out.writeEndObject();
+    }
+
+    private static boolean isEnvelope(Set<String> names, Set<String> wrappers) {
+        boolean isAnswer = RESULTS.containsAll(wrappers) || names.contains("page") || names.contains("totalPages");
+        return names.stream()
+                .allMatch(name -> wrappers.contains(name)
+                        || PAGING.matcher(name).matches()
+                        || (isAnswer && OUTCOME.matcher(name).matches()));
     }
 
     /** Copies numbers as text, which keeps them exact. Returns whether the value is a list that holds objects. */
@@ -296,8 +303,9 @@ final class JsonShapes {
 
     private void checkReading(String path, JsonParser parser) {
         String misread = parser.currentToken().isNumeric()
-                ? Misreadings.ofNumber(path, file.typeOf(path), parser.getString())
-                : Misreadings.ofText(path, file.typeOf(path), parser.getString().strip());
+                ? Misreadings.ofNumber(path, file.fieldOf(path), parser.getString())
+                : Misreadings.ofText(
+                        path, file.fieldOf(path), parser.getString().strip());
         Optional.ofNullable(misread).ifPresent(documents::spoil);
     }
 }

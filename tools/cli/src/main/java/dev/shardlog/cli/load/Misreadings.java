@@ -1,6 +1,8 @@
 package dev.shardlog.cli.load;
 
+import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.values.FieldType;
+import java.math.BigDecimal;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -13,28 +15,49 @@ final class Misreadings {
     private static final Pattern NO_MOMENT = Pattern.compile("(?!([0-9]{4}|[0-9]{13})$)-?[0-9]+([.,][0-9]+)?");
 
     /** A day or a time without its marks, or seconds. Other numbers of JSON may well be milliseconds. */
-    private static final Pattern NO_MILLISECONDS = Pattern.compile("[0-9]{5,10}|[0-9]{14}");
+    private static final Pattern NO_MILLISECONDS =
+            Pattern.compile("([0-9]{5,10}|[0-9]{14})(\\.[0-9]+)?|[1-9](\\.[0-9]+)?[eE]\\+?0?[4-9]");
+
+    /** Shorter whole numbers are likelier amounts than codes, and a field of fractions may round those. */
+    private static final Pattern LONG_CODE = Pattern.compile("-?[0-9]{12,30}");
 
     private static final String AS_MILLISECONDS = "would be taken for milliseconds; write it like 2026-01-31";
 
     private Misreadings() {}
 
-    static @Nullable String ofText(String field, @Nullable FieldType mapped, String value) {
-        if (mapped == FieldType.DATE && NO_MOMENT.matcher(value).matches()) {
-            return describe(field, mapped, value, AS_MILLISECONDS);
+    static @Nullable String ofText(String path, @Nullable Field known, String value) {
+        if (known == null || !known.type().isNumeric()) {
+            return null;
         }
-        return mapped != null
-                        && mapped != FieldType.DATE
-                        && mapped.isNumeric()
-                        && CODE.matcher(value).matches()
-                ? describe(field, mapped, value, "would lose what marks it as a code")
+        if (known.type() == FieldType.DATE) {
+            return NO_MOMENT.matcher(value).matches() ? describe(path, known.type(), value, AS_MILLISECONDS) : null;
+        }
+        return CODE.matcher(value).matches()
+                ? describe(path, known.type(), value, "would lose what marks it as a code")
+                : ofNumber(path, known, value);
+    }
+
+    static @Nullable String ofNumber(String path, @Nullable Field known, String value) {
+        if (known == null || known.dynamicNumber()) {
+            return null;
+        }
+        if (known.type() == FieldType.DATE && NO_MILLISECONDS.matcher(value).matches()) {
+            return describe(path, known.type(), value, AS_MILLISECONDS);
+        }
+        return isRounded(known.type(), value)
+                ? describe(path, known.type(), value, "is a code whose last digits would be rounded away")
                 : null;
     }
 
-    static @Nullable String ofNumber(String field, @Nullable FieldType mapped, String value) {
-        return mapped == FieldType.DATE && NO_MILLISECONDS.matcher(value).matches()
-                ? describe(field, mapped, value, AS_MILLISECONDS)
-                : null;
+    private static boolean isRounded(FieldType type, String value) {
+        if ((type != FieldType.DOUBLE && type != FieldType.FLOAT)
+                || !LONG_CODE.matcher(value).matches()) {
+            return false;
+        }
+        String held = type == FieldType.FLOAT
+                ? Float.valueOf(value).toString()
+                : Double.valueOf(value).toString();
+        return new BigDecimal(held).compareTo(new BigDecimal(value)) != 0;
     }
 
     static String describe(String field, FieldType mapped, String value, String reason) {

@@ -106,7 +106,13 @@ class MisreadingTest implements RowSink {
             LONG    | {'v.w':'+49'}                | false
             DATE    | {'v':{'w':'20260203'}}       | false
             DATE    | {'v':{'w':1770000000}}       | false
+            DATE    | {'v':{'w':1770000000.25}}    | false
+            DATE    | {'v':{'w':1.77E9}}           | false
             DATE    | {'v':{'w':946684800000}}     | true
+            DOUBLE  | {'v':{'w':123456789012345679}} | false
+            DOUBLE  | {'v':{'w':4006381333931}}    | true
+            FLOAT   | {'v':{'w':'4006381333931'}}  | false
+            FLOAT   | {'v':{'w':123456789}}        | true
             DOUBLE  | {'v':{'w':12E3,'x':'0123'}}  | true
             KEYWORD | {'v':{'w':'012345'}}         | true
             """)
@@ -214,6 +220,73 @@ class MisreadingTest implements RowSink {
     void oneRaggedRowDoesNotMakeABarInTheCellsTheDelimiter() throws IOException {
         read("f.csv", "name,category\nPot,Home|Garden\nPan, small,Home|Garden\nLid,Home|Garden\n");
         assertThat(rows).hasSize(3).startsWith("{'name':'Pot','category':'Home|Garden'}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ' ',
+            value = {", | 1", ", | 3", "; , 1", "; , 3", ", ; 2"})
+    void norDoSeveralMakeOneOfAnyCharacterInALongList(String delimiter, String within, int ragged) throws IOException {
+        String tags = String.join(within, "kitchen", "pots", "steel", "sale");
+        String file =
+                "id#name#tags\n" + ("1#Pot#" + tags + "\n").repeat(9) + ("2#Pan# large#" + tags + "\n").repeat(ragged);
+        for (String title : List.of("", "Spring catalog\n")) {
+            read("f.csv", title + file.replace("#", delimiter));
+            assertThat(rows).hasSize(9 + ragged).startsWith("{'id':1,'name':'Pot','tags':'" + tags + "'}");
+            assertThat(ids).hasSize(9);
+        }
+    }
+
+    @Test
+    void aTitleWithACommaIsNoHeaderAboveDecimalCommas() throws IOException {
+        for (String header : List.of("id;name;price", "id;name;price, net")) {
+            read("f.csv", "Catalog, spring\n" + header + "\n1;Pot;24,50\n2;Pan, large;3,50\n3;Lid;1,50\n");
+            assertThat(ids).containsExactly("1", "2", "3");
+        }
+    }
+
+    @Test
+    void aTabBeatsMoreCommas() throws IOException {
+        read("f.tsv", "id\tsize (l, w, h)\nA\t1, 20, 30\n");
+        assertThat(rows).containsExactly("{'id':'A','size (l, w, h)':'1, 20, 30'}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ean,id,title,price   | 0
+            ID,Title,Stock,Price | 0
+            id,title,stock,ean   | 2
+            """)
+    void anotherHeaderStopsTheLoad(String second, int headerLine) throws IOException {
+        Path path = Files.writeString(folder.resolve("f.csv"), "Export\nid,title,price,stock\nA,Pot,1.5,2\n" + second);
+        ReadOptions options = new ReadOptions(null, UTF_8, null, headerLine, ReadOptions.Quotes.CHECKED);
+        assertThatThrownBy(() -> new DocumentFile(path, options).read(this))
+                .hasMessageContaining("line 4 looks like another header");
+    }
+
+    @Test
+    void theTitleOfASecondExportIsNoProduct() throws IOException {
+        read("f.csv", "Monday,,\nid,title,price\n1,Pot,2\n2,,\nTuesday,,\nid,title,price\n3,Pan,4\n");
+        assertThat(ids).containsExactly("1", "2", "3");
+        assertThat(rows).contains("{'id':2}", "line 5: it looks like a title above a repeated header");
+    }
+
+    @Test
+    void aLongCodeLoadsOnlyIntoAFieldThatKeepsIt() throws IOException {
+        mapped = Map.of("kept", Field.DYNAMIC_DOUBLE, "rounded", Field.of(FieldType.DOUBLE));
+        read("f.csv", "id,kept,rounded\nA,123456789012345679,1\nB,1,123456789012345679\n");
+        assertThat(ids).containsExactly("A");
+    }
+
+    @Test
+    void aPageMayHaveLinksOrASizeAndAProductToo() throws IOException {
+        read("f.jsonl", """
+                {'page':1,'links':[{'rel':'next'}],'data':[{'id':1}]}
+                {'page':1,'size':2,'total_results':4,'products':[{'id':1}]}
+                {'content':[{'id':1}],'totalElements':4,'totalPages':2,'number':0,'last':false}
+                {'size':'XL','variants':[{'n':1}]}""");
+        assertThat(rows).hasSize(4).endsWith("{'size':'XL','variants':[{'n':1}]}");
+        assertThat(ids).hasSize(1);
     }
 
     @Test
