@@ -86,23 +86,11 @@ final class Http {
         deliver(name, route, body, keyed(idempotencyKey), then);
     }
 
-    /** The answer of one node, even to a request that takes longer than other callers wait. */
-    CompletableFuture<Answer> askPatiently(String name, String route, String body) {
-        CompletableFuture<Answer> answer = new CompletableFuture<>();
-        deliver(name, route, body, Map.of(), Duration.ofSeconds(30), answer::complete);
-        return answer;
-    }
-
     static Map<String, String> keyed(@Nullable String idempotencyKey) {
         return idempotencyKey == null ? Map.of() : Map.of("Idempotency-Key", idempotencyKey);
     }
 
     private void deliver(String name, String route, String body, Map<String, String> own, Consumer<Answer> then) {
-        deliver(name, route, body, own, TIMEOUT, then);
-    }
-
-    private void deliver(
-            String name, String route, String body, Map<String, String> own, Duration timeout, Consumer<Answer> then) {
         SimNode server = cluster.node(name);
         Gateway gateway = cluster.gateway(name);
         HttpHeaders headers = new DefaultHttpHeaders().set("Authorization", "Bearer " + SimRoles.TOKEN);
@@ -120,7 +108,7 @@ final class Http {
         server.execute(() -> server.when(gateway.answer(call), reply::complete, server::fail));
         HttpServer.Reply silence =
                 new HttpServer.Reply(server.alive() ? TIMED_OUT : 502, Map.of(), "{}".getBytes(UTF_8));
-        node.schedule(server.alive() ? timeout : Duration.ofMillis(1), () -> reply.complete(silence));
+        node.schedule(server.alive() ? TIMEOUT : Duration.ofMillis(1), () -> reply.complete(silence));
         open++;
         node.detach(reply.thenAccept(got -> node.execute(() -> {
             Answer answer = new Answer(request, got.status(), ApiJson.MAPPER.readTree(got.body()));

@@ -171,7 +171,7 @@ class NameChangesTest {
         assertThat(cluster.state().shards()).allMatch(shard -> shard.owner().equals(GATEWAY));
         long version = AliasHistory.storedVersion(cluster.state());
 
-        assertThat(world.await(http.askPatiently(GATEWAY, "DELETE /blue", ""))
+        assertThat(world.await(PatientCall.to(cluster, GATEWAY, "DELETE /blue", ""))
                         .json()
                         .toString())
                 .contains("nothing was deleted");

@@ -63,7 +63,7 @@ class UnheardDeletionTest {
     }
 
     private CompletableFuture<Http.Answer> ask(String route, String body) {
-        return http.askPatiently("indexer-1", route, body);
+        return PatientCall.to(cluster, "indexer-1", route, body);
     }
 
     private void assertFails(CompletableFuture<Http.Answer> answer, String reason) {
