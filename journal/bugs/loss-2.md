@@ -44,6 +44,8 @@ as when backends are down or writers miss the metadata. The hold after a pause i
 | Have the gateway seal the writer's segments | It may not reach the backend either. With no heir, a deletion would stop every index of those shards |
 | List the lost writes as rejections | An indexer cannot tell them from those that the deletion was meant for, except by clocks |
 
+**What that opened.** A request now spends longer between its first plan and its commit, and one that stalled there deleted the index that had been loaded since its resend. It now deletes only the generation that it first found.
+
 **Tests.** `UnheardDeletionTest`, and `NameChangesTest.nothingIsDeletedWhileAnHeirCannotSealAWriterThatNobodyReaches`.
 
 **Cost.** While a shard's writer is dead or silent and no heir has sealed it, no index can be deleted, by `remove_index` either; before, the deletion was stored. A deletion takes one more commit and two more round trips to each writer.

@@ -11,6 +11,8 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -53,11 +55,27 @@ final class NameChanger {
 
     /** It plans again only after a commit is known to have lost. One whose outcome is unknown ends the request. */
     CompletableFuture<Done> change(IndexClient.Committer by, Consumer<NameChange> plan) {
-        return access.persist(() -> access.metadata.sync().thenCompose(state -> attempt(by, plan, state)))
+        Consumer<NameChange> pinned = pinned(plan);
+        return access.persist(() -> access.metadata.sync().thenCompose(state -> attempt(by, pinned, state)))
                 .exceptionallyCompose(this::refuse)
                 .thenCompose(commit -> commit.outcome()
                         .thenCompose(
                                 state -> commit.change().redirects() ? complete(commit.command(), state) : Done.now()));
+    }
+
+    /** However often it is made again, it deletes only the indexes that it first found, and none that has taken their name since. */
+    private static Consumer<NameChange> pinned(Consumer<NameChange> plan) {
+        Map<String, String> scopes = new HashMap<>();
+        return plan.andThen(change -> {
+            for (String name : change.claim().deleted()) {
+                String scope = Names.presentScope(change.before(), name);
+                if (!scopes.computeIfAbsent(name, first -> scope).equals(scope)) {
+                    throw Failure.conflict("nothing was changed, because another request has deleted [" + name
+                                    + "] meanwhile, and it has been made again")
+                            .as(Failure.OVERTAKEN);
+                }
+            }
+        });
     }
 
     private static NameChange planned(Consumer<NameChange> plan, ClusterState state) {
@@ -112,6 +130,10 @@ final class NameChanger {
     /** Something may be missing because this is the resend of a swap, whose sender will then take it to be complete. */
     private CompletableFuture<Commit> refuse(Throwable error) {
         Failure refusal = Failure.of(error);
+        if (refusal.label().equals(Failure.OVERTAKEN)) {
+            // It is final here, and transient for the caller.
+            return failedFuture(Failure.retryable(refusal.getMessage()).as(Failure.OVERTAKEN));
+        }
         return refusal.kind() == Failure.Kind.NOT_FOUND
                 ? access.persist(() -> finisher.fence(access.metadata.state()))
                         .thenCompose(fenced -> failedFuture(refusal))

@@ -183,6 +183,25 @@ class UnheardDeletionTest {
     }
 
     @Test
+    void aDeletionThatAnotherOvertakesHalfWayLeavesTheNextIndex() {
+        CompletableFuture<Http.Answer> slow = ask("DELETE /shop", "");
+        Wires.Rule held = world.wires()
+                .hold(message -> message.request() instanceof EndingNames
+                        && message.from().equals("indexer-1"));
+        world.runUntil(Duration.ofSeconds(1), "the first step", () -> held.hits() > 0);
+        assertThat(world.await(PatientCall.to(cluster, WRITER, "DELETE /shop", ""))
+                        .status())
+                .isEqualTo(200);
+        CompletableFuture<List<Ack>> acks = write("shop");
+        world.await(acks);
+        http.await("POST /shop/_refresh", "");
+        held.lift();
+
+        assertKept(acks, slow);
+        assertFails(slow, "another request has deleted");
+    }
+
+    @Test
     void theReservationOfANodeThatHasGoneDoesNotHoldUpTheNextIndex() {
         SimCluster.Running gone = cluster.attach("gone");
         world.runFor(Duration.ofSeconds(1));
