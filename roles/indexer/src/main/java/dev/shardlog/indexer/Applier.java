@@ -5,6 +5,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.writes.AppliedEpochs;
 import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.Outcome;
@@ -85,6 +86,7 @@ final class Applier {
     private final Mappings mappings;
     private final long[] positions;
     private final List<Notes> notes;
+    private final List<AppliedEpochs> openedEpochs = new ArrayList<>();
 
     /** By slot, the decoded slices in the middle of which a round has used up its bytes. */
     private final Map<Integer, Decoded> unfinished = new HashMap<>();
@@ -98,7 +100,7 @@ final class Applier {
     /** Whether a change of the store has failed half way. A checkpoint of that would apply some writes twice. */
     private boolean torn;
 
-    Applier(Partition partition, IndexStore store, Mappings mappings) {
+    Applier(Partition partition, IndexStore store, Mappings mappings) throws IOException {
         this.partition = partition;
         this.store = store;
         this.mappings = mappings;
@@ -107,6 +109,14 @@ final class Applier {
                 .mapToObj(
                         slot -> new Notes(store.documents(), partition.shards().get(slot), positions[slot]))
                 .toList();
+        for (Notes each : notes) {
+            openedEpochs.add(each.epochs());
+        }
+    }
+
+    /** By slot, those of the writes that the store was opened with. Any thread may call. */
+    List<AppliedEpochs> openedEpochs() {
+        return openedEpochs;
     }
 
     /** Runs a step that changes the store. If it fails, so does every later one. */
@@ -164,6 +174,7 @@ final class Applier {
                 unfinished.put(work.slot(), new Decoded(work.slice(), records));
             }
             if (!run.outcomes().isEmpty()) {
+                notes.get(work.slot()).noteEpoch(work.slice().epoch(), run.from());
                 runs.add(run);
                 writes += run.outcomes().size();
             }

@@ -3,10 +3,13 @@ package dev.shardlog.simulator;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.StoredTails;
 import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bucket loses a shard's newest write, and the writer and the service that knew of it die at once. */
@@ -139,6 +143,53 @@ class LostTailTest {
         scene.runMillis(5000);
 
         http.await("PUT /shop/_doc/new?refresh=true", "{}");
+        assertThat(http.await("GET /shop/_search", "").at("/hits/hits").findValuesAsString("_id"))
+                .containsExactlyInAnyOrder("first", "new");
+    }
+
+    /** What has the lost write, while the indexer is down and the log grows past it. */
+    enum Ahead {
+        FILES,
+        SNAPSHOT,
+        BOTH
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norDoesOneThatStartsFromWhatIsAhead(Ahead ahead) {
+        Scene scene = scene(1);
+        Http http = new Http(scene.cluster, "shopper");
+        http.await("PUT /shop/_doc/first", "{}");
+        if (ahead == Ahead.FILES) {
+            scene.cluster.bucket().refuse(call -> call.key().contains(SnapshotPointers.PREFIX));
+        }
+        Wires.Rule silence = silenceTheService(scene);
+        Wires.Rule progress = scene.world
+                .wires()
+                .drop(message -> message.request() instanceof MetadataProtocol.CommitCommand commit
+                        && commit.command() instanceof ConsumerCommand.Pass);
+        Map<String, byte[]> lost = writeAndLose(scene, () -> {
+            http.await("PUT /shop/_doc/lost", "{}");
+            scene.world.runFor(Duration.ofMinutes(ahead == Ahead.FILES ? 2 : 6));
+            kill(scene, List.of(INDEXER));
+        });
+        lost.keySet().removeIf(key -> !key.contains(SnapshotPointers.PREFIX));
+        assertThat(lost.isEmpty()).as("there is no snapshot").isEqualTo(ahead == Ahead.FILES);
+        scene.cluster.bucket().objects().putAll(lost);
+        silence.lift();
+        progress.lift();
+        scene.cluster.names(Role.WRITER, Role.OBJECT_LOG).forEach(scene.cluster::reboot);
+        scene.runMillis(5000);
+        http.sendTo(scene.owner(0), "PUT /shop/_doc/new", "{}", null, answer -> {});
+        scene.runMillis(1000);
+        assertThat(scene.call(0).await().position()).isEqualTo(2);
+
+        scene.cluster.start(
+                INDEXER,
+                ahead == Ahead.SNAPSHOT
+                        ? new SimDisk(scene.world.random())
+                        : scene.cluster.node(INDEXER).disk());
+        http.await("POST /shop/_refresh", "");
         assertThat(http.await("GET /shop/_search", "").at("/hits/hits").findValuesAsString("_id"))
                 .containsExactlyInAnyOrder("first", "new");
     }

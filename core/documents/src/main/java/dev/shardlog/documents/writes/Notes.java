@@ -10,6 +10,7 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Wire;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.Collections;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * outcome/SHARD/POSITION   the outcome of a write whose request has an idempotency key
  * doubted/POSITION/SCOPE/ID   one of the {@link Doubts}
  * rejected/SHARD/PAGE      a page of the {@link RejectionLog}
+ * epochs/SHARD             the {@link AppliedEpochs}
  * </pre>
  */
 public final class Notes {
@@ -55,6 +57,7 @@ public final class Notes {
 
     private long sweptMicros;
     private @Nullable RejectionLog rejections;
+    private @Nullable AppliedEpochs epochs;
 
     public Notes(Documents documents, int shard, long position) {
         this.documents = documents;
@@ -76,6 +79,22 @@ public final class Notes {
             rejections = new RejectionLog(this);
         }
         return rejections;
+    }
+
+    public AppliedEpochs epochs() throws IOException {
+        if (epochs == null) {
+            byte[] note = read("epochs/" + shard);
+            epochs = note == null ? AppliedEpochs.UNKNOWN : Wire.decode(note, AppliedEpochs.class);
+        }
+        return epochs;
+    }
+
+    /** Call once writes from this position on have been applied, with their {@linkplain AppliedEpochs epoch}. */
+    public void noteEpoch(int epoch, long from) throws IOException {
+        if (epoch != epochs().last()) {
+            epochs = epochs().followedBy(epoch, from);
+            keep("epochs/" + shard, Wire.encode(epochs));
+        }
     }
 
     /** Puts what is only in memory among the documents. Call before they are committed. */
