@@ -55,7 +55,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(S3Bucket.class);
     private static final int MAX_CALLS = 1024;
 
-    /** Until then a get goes on while its bytes keep coming. */
+    /** Until then a get goes on unless its bytes only trickle. */
     private static final Duration LONGEST_GET = Duration.ofMinutes(20);
 
     private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
@@ -212,7 +212,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     private CompletableFuture<Optional<byte[]>> fetch(int endpoint, String key, @Nullable String range) {
         WholeBody body = new WholeBody();
-        body.watch(loop, timeout);
+        body.watch(loop, timeout, () -> general.calls);
         return call(
                         general,
                         endpoint,

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
@@ -20,6 +21,9 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
  * a buffer and then copies it, which allocates nearly four times as much.
  */
 final class WholeBody implements AsyncResponseTransformer<GetObjectResponse, byte[]>, Subscriber<ByteBuffer> {
+    /** Below this the fault is taken to be the connection's, which another attempt may not have. */
+    private static final int LEAST_BYTES_PER_MILLI = 4;
+
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private byte[] body = new byte[0];
     private volatile int filled;
@@ -27,14 +31,21 @@ final class WholeBody implements AsyncResponseTransformer<GetObjectResponse, byt
     private Loop.@Nullable Timer watch;
     private long announced = -1;
 
-    /** Gives the get up when no byte has come for a whole period. It belongs to the loop, as {@link #unwatch} does. */
-    void watch(Loop loop, Duration period) {
+    /**
+     * Gives the get up when a whole period has brought less than its share of the narrowest link. It belongs to the loop, as
+     * {@link #unwatch} does.
+     *
+     * @param calls how many calls share the link
+     */
+    void watch(Loop loop, Duration period, IntSupplier calls) {
         int before = filled;
+        int callsBefore = calls.getAsInt();
         watch = loop.schedule(period, () -> {
-            if (filled == before) {
+            int sharing = Math.max(1, Math.max(callsBefore, calls.getAsInt()));
+            if (filled - before <= LEAST_BYTES_PER_MILLI * period.toMillis() / sharing) {
                 stalled.complete(Done.DONE);
             } else {
-                watch(loop, period);
+                watch(loop, period, calls);
             }
         });
     }
@@ -48,7 +59,7 @@ final class WholeBody implements AsyncResponseTransformer<GetObjectResponse, byt
     /** Returns the SDK's future of this get. Failing that closes its connection. */
     CompletableFuture<byte[]> failedWhenStalled(CompletableFuture<byte[]> get) {
         var _ = stalled.thenRun(
-                () -> get.completeExceptionally(new TimeoutException("no byte of the object came in time")));
+                () -> get.completeExceptionally(new TimeoutException("the object came too slowly")));
         return get;
     }
 

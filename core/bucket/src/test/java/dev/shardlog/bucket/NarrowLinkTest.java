@@ -27,6 +27,7 @@ class NarrowLinkTest {
     private static final int PIECES = 20;
     private static final int PIECE_BYTES = 32 << 10;
     private static final int ATTEMPTS = 20;
+    private static final int TRICKLED_BYTES = 20 * PIECES;
 
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -62,6 +63,15 @@ class NarrowLinkTest {
                 return;
             }
             exchange.sendResponseHeaders(200, (long) PIECES * PIECE_BYTES);
+            for (int sent = 0; path.endsWith("trickles") && sent < TRICKLED_BYTES; sent++) {
+                exchange.getResponseBody().write(0);
+                exchange.getResponseBody().flush();
+                Thread.sleep(TIMEOUT.dividedBy(PIECES));
+            }
+            if (path.endsWith("trickles")) {
+                exchange.getResponseBody().write(new byte[PIECES * PIECE_BYTES - TRICKLED_BYTES]);
+                return;
+            }
             for (int piece = 0; piece < PIECES; piece++) {
                 exchange.getResponseBody().write(new byte[PIECE_BYTES]);
                 exchange.getResponseBody().flush();
@@ -90,7 +100,12 @@ class NarrowLinkTest {
 
     @Test
     void oneWhoseBytesStopIsGivenUp() {
-        assertThatThrownBy(() -> insist(2, () -> bucket.get("stalls"))).hasMessageContaining("no byte of the object");
+        assertThatThrownBy(() -> insist(2, () -> bucket.get("stalls"))).hasMessageContaining("the object came too slowly");
+    }
+
+    @Test
+    void soIsOneThatTrickles() {
+        assertThatThrownBy(() -> insist(1, () -> bucket.get("trickles"))).hasMessageContaining("the object came too slowly");
     }
 
     @Test
