@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One read of part of an object. It asks the holders in turn, this node first, and passes over one that fails or is
@@ -33,6 +34,9 @@ final class ObjectRead {
     private boolean salvaging;
     private int salvagesEnded;
     private String reason = "";
+
+    /** One holder's word that it has a newer entry. That may be on its disk alone, so the others are asked too. */
+    private @Nullable Fetched replaced;
 
     private ObjectRead(Loop loop, StorePeers peers, StoreFetch request) {
         this.loop = loop;
@@ -57,6 +61,10 @@ final class ObjectRead {
         if (result.isDone()) {
             return;
         }
+        if (asked == holders.size() && replaced != null) {
+            result.complete(replaced);
+            return;
+        }
         if (asked == holders.size()) {
             if (!salvaging && failed >= peers.quorum()) {
                 salvage();
@@ -69,7 +77,12 @@ final class ObjectRead {
                 peers.call(holders.get(asked++), request),
                 fetched -> {
                     impatience.cancel();
-                    result.complete(fetched);
+                    if (fetched.newer() == null || replaced != null || asked == holders.size()) {
+                        result.complete(fetched);
+                    } else {
+                        replaced = fetched;
+                        askNext();
+                    }
                 },
                 failure -> {
                     impatience.cancel();

@@ -1,5 +1,6 @@
 package dev.shardlog.objectstore;
 
+import static dev.shardlog.objectstore.StoreMessages.NOBODY;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -16,6 +17,7 @@ import dev.shardlog.runtime.MemoryQueue;
 import dev.shardlog.runtime.Request;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,10 @@ final class Quorums {
 
     /** Live entries in key order. It is truncated only if it has some. */
     record Listing(List<KeyVersion> entries, boolean truncated) {}
+
+    private record Read(List<Integer> nodes, Span span, Predicate<String> keys, boolean needsContents) {}
+
+    private record Found(List<KeyVersion> live, @Nullable String resumeAfter) {}
 
     private record Put(byte[] contents, CompletableFuture<KeyVersion> stored) {
         boolean wrote(KeyVersion entry) {
@@ -187,18 +193,13 @@ final class Quorums {
     }
 
     private CompletableFuture<Optional<KeyVersion>> find(String key) {
-        return lookUp(peers.holders(List.of(key)), new Span(key, "", 1))
-                .thenCompose(found -> settle(
-                        found.rows().stream()
-                                .filter(row -> row.newest().key().equals(key))
-                                .toList(),
-                        true))
-                .thenApply(live -> live.stream().findFirst());
+        return read(new Read(peers.holders(List.of(key)), new Span(key, "", 1), key::equals, true), NOBODY)
+                .thenApply(found -> found.live().stream().findFirst());
     }
 
     CompletableFuture<Listing> list(Span span) {
-        return lookUp(peers.all(), span)
-                .thenCompose(found -> settle(found.rows(), false).thenCompose(live -> {
+        return read(new Read(peers.all(), span, key -> true, false), NOBODY).thenCompose(found -> {
+                    List<KeyVersion> live = found.live();
                     String resumeAfter = found.resumeAfter();
                     if (live.isEmpty() && resumeAfter != null) {
                         return list(new Span(span.prefix(), resumeAfter, span.limit()));
@@ -207,7 +208,7 @@ final class Quorums {
                             live.size() > span.limit()
                                     ? new Listing(live.subList(0, span.limit()), true)
                                     : new Listing(live, resumeAfter != null));
-                }));
+                });
     }
 
     /** Succeeds if enough nodes are caught up to serve requests. It also learns their tokens. */
@@ -234,8 +235,43 @@ final class Quorums {
         });
     }
 
-    private CompletableFuture<Comparison> lookUp(List<Integer> nodes, Span span) {
-        return vote(nodes, ATTEMPTS, (node, token) -> peers.call(node, new StoreLookup(token, span)))
+    /** Any quorum may answer. So if what one node alone has cannot be copied, it asks once more, without that node. */
+    private CompletableFuture<Found> read(Read read, int without) {
+        return lookUp(read, without).thenCompose(found -> {
+            List<Comparison.Row> rows = found.rows().stream()
+                    .filter(row -> read.keys().test(row.newest().key()) && !row.isRevenant())
+                    .toList();
+            return settle(rows, read.needsContents())
+                    .thenApply(live -> new Found(live, found.resumeAfter()))
+                    .exceptionallyCompose(error -> {
+                        Failure failure = Failure.of(error);
+                        int lone = without == NOBODY ? loneHolder(rows) : NOBODY;
+                        return lone == NOBODY
+                                ? failedFuture(failure)
+                                : read(read, lone).exceptionally(again -> {
+                                    var _ = Failure.of(again);
+                                    throw failure;
+                                });
+                    });
+        });
+    }
+
+    /** The node that alone has the oldest such entry, since a new one is on its way to the others. */
+    private static int loneHolder(List<Comparison.Row> rows) {
+        return rows.stream()
+                .filter(row -> row.copies() == 1)
+                .min(Comparator.comparingLong(row -> row.newest().version()))
+                .flatMap(row -> row.byNode().keySet().stream().filter(row::hasNewest).findFirst())
+                .orElse(NOBODY);
+    }
+
+    private CompletableFuture<Comparison> lookUp(Read read, int without) {
+        return vote(
+                        read.nodes(),
+                        ATTEMPTS,
+                        (node, token) -> node == without
+                                ? failedFuture(Failure.retryable(peers.address(node) + " is not asked"))
+                                : peers.call(node, new StoreLookup(token, read.span())))
                 .thenApply(pages -> Comparison.of(peers, pages));
     }
 
@@ -243,9 +279,7 @@ final class Quorums {
      * Returns the rows' live entries, once two nodes have every row's newest. A listing needs no contents, so neither a
      * lost object nor a full disk stops it. What is read may be built on, so it must be on two disks.
      */
-    private CompletableFuture<List<KeyVersion>> settle(List<Comparison.Row> found, boolean needsContents) {
-        List<Comparison.Row> rows =
-                found.stream().filter(row -> !row.isRevenant()).toList();
+    private CompletableFuture<List<KeyVersion>> settle(List<Comparison.Row> rows, boolean needsContents) {
         List<KeyVersion> lone = rows.stream()
                 .filter(row -> (needsContents ? row.files() : row.copies()) < peers.quorum())
                 .map(Comparison.Row::newest)

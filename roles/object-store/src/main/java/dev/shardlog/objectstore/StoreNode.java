@@ -18,7 +18,7 @@ final class StoreNode {
             throws IOException {
         StorePeers peers = new StorePeers(loop, network, bulk, nodes, self);
         local = new LocalObjects(loop, disk, new InventoryFiles.Place(self, nodes.size()), tuning);
-        StoreReplica replica = new StoreReplica(loop, peers, local);
+        StoreReplica replica = new StoreReplica(loop, peers, local, tuning.mostTombstones());
         quorums = new Quorums(loop, peers, key -> local.get(key) != null);
         antiEntropy = new AntiEntropy(loop, peers, local, replica, tuning);
         new ObjectScrubber(loop, local, replica, tuning.scrubBytesPerSecond()).start();

@@ -48,9 +48,6 @@ import java.util.function.Supplier;
  * nothing at or below its floor; and once a peer compares itself with that one again, the passes that are under way count for nothing.
  */
 final class StoreReplica {
-    /** Beyond these, deletes that add a key to memory wait for the passes. */
-    static final int MAX_TOMBSTONES = 150_000;
-
     private static final long MAX_PENDING_BYTES = 256 << 20;
     private static final int BYTES_PER_ENTRY = 4 << 10;
     private static final int MAX_RECENT_RUNS = 16;
@@ -59,6 +56,7 @@ final class StoreReplica {
     private final Loop loop;
     private final StorePeers peers;
     private final LocalObjects local;
+    private final int mostTombstones;
     private final Map<KeyVersion, CompletableFuture<Done>> pending = new LinkedHashMap<>();
     private final SequencedMap<Long, Long> pendingSinceNs = new LinkedHashMap<>();
     private final Deque<Long> recentRuns = new ArrayDeque<>();
@@ -70,6 +68,8 @@ final class StoreReplica {
     /** The horizon that passes have reached, which the inventory may have yet to record. */
     private long reached;
 
+    private int keysWhenReached;
+
     /** No object that is unknown here is taken at or below it, except by a pass. */
     private long bar;
 
@@ -78,10 +78,11 @@ final class StoreReplica {
     private boolean caughtUp;
     private List<Long> unidentified = List.of();
 
-    StoreReplica(Loop loop, StorePeers peers, LocalObjects local) {
+    StoreReplica(Loop loop, StorePeers peers, LocalObjects local, int mostTombstones) {
         this.loop = loop;
         this.peers = peers;
         this.local = local;
+        this.mostTombstones = mostTombstones;
         this.token = loop.random().nextLong();
         this.floor = local.newestVersion();
         reviewUnidentified(0);
@@ -125,7 +126,11 @@ final class StoreReplica {
 
     /** Raises the horizon at once, and then records it. */
     CompletableFuture<Done> raiseHorizon(long to) {
-        reached = Math.max(reached, Math.min(to, settledFloor()));
+        long now = Math.min(to, settledFloor());
+        if (now > reached) {
+            reached = now;
+            keysWhenReached = local.size();
+        }
         bar = Math.max(bar, to);
         return local.raiseHorizon(reached);
     }
@@ -190,13 +195,19 @@ final class StoreReplica {
         if (!lacking.isEmpty() && version <= floor) {
             throw Failure.retryable("the write took too long to reach a node");
         }
-        if (local.size() - local.objects() >= MAX_TOMBSTONES
-                && lacking.stream().anyMatch(entry -> !entry.live() && local.get(entry.key()) == null)) {
+        if (lacking.stream().anyMatch(entry -> lacksMemoryFor(entry, write.vital()))) {
             throw new Failure(
                     Failure.Kind.OVERLOADED, "the object store has too many deletes that it cannot forget yet");
         }
         return store(lacking, () -> local.add(lacking, write.contents(), write.vital()))
                 .thenApply(done -> checkToken(write.token()));
+    }
+
+    /** A new object becomes a tombstone in its turn, so it is refused too once the horizon has long stood still. */
+    private boolean lacksMemoryFor(KeyVersion entry, boolean vital) {
+        return local.size() - local.objects() >= mostTombstones
+                && local.get(entry.key()) == null
+                && (!entry.live() || (!vital && local.size() - keysWhenReached >= mostTombstones));
     }
 
     private CompletableFuture<Done> adopt(StoreAdopt adopt) {

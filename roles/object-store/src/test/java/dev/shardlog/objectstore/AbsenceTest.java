@@ -4,8 +4,10 @@ import static dev.shardlog.objectstore.SimStore.name;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.bucket.Holders;
 import dev.shardlog.objectstore.StoreMessages.StoreScan;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -76,8 +78,7 @@ class AbsenceTest {
         assertThat(get(1, "kept")).contains(20);
     }
 
-    @Test
-    void anUnacknowledgedPutThatOnlyItHasDoesNotCostTheObjectBeforeIt() {
+    private Wires.Rule cutOffNodeTwoWithAPutThatOnlyItHas() {
         world.await(store.put(0, "a", 10));
         store.settle();
         Wires.Rule writes = world.wires().drop(sent -> sent.request() instanceof StoreWrite);
@@ -91,11 +92,36 @@ class AbsenceTest {
         world.runFor(LONG);
         assertThat(store.nodes[0].local().horizon())
                 .isGreaterThan(store.nodes[2].local().get("a").version());
+        return cutOff;
+    }
 
-        cutOff.lift();
+    @Test
+    void anUnacknowledgedPutThatOnlyItHasDoesNotCostTheObjectBeforeIt() {
+        cutOffNodeTwoWithAPutThatOnlyItHas().lift();
         store.settle();
         assertThat(get(0, "a")).isPresent();
         assertThat(store.copies("a")).isEqualTo(3);
+    }
+
+    @Test
+    void norDoesItFailReadsWhileItStaysLeftOut() {
+        Wires.Rule cutOff = cutOffNodeTwoWithAPutThatOnlyItHas();
+        world.wires().drop(sent -> sent.request() instanceof StoreScan);
+        cutOff.lift();
+        assertThat(get(2, "a")).contains(10);
+        assertThat(world.await(store.list(2, "")).entries().getFirst().size()).isEqualTo(10);
+    }
+
+    @Test
+    @KnownBug(id = "hang-25", failsWith = "a listing with one node dead")
+    void norWhenAnotherNodeDiesJustAsItReturns() {
+        Wires.Rule cutOff = cutOffNodeTwoWithAPutThatOnlyItHas();
+        store.hosts[1].kill();
+        cutOff.lift();
+        world.runFor(LONG.multipliedBy(2));
+        var listing = store.list(0, "");
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(listing).as("a listing with one node dead").isCompleted();
     }
 
     /** One that restarts behind such a link never catches up. */
@@ -132,7 +158,7 @@ class AbsenceTest {
         world.wires().skipEncoding();
         world.wires().drop(sent -> sent.request() instanceof StoreScan);
         assertThatThrownBy(() -> {
-                    for (int from = 0; from <= StoreReplica.MAX_TOMBSTONES; from += 1000) {
+                    for (int from = 0; from <= SimStore.TUNING.mostTombstones(); from += 1000) {
                         world.await(store.delete(
                                 0,
                                 IntStream.range(from, from + 1000)
@@ -144,6 +170,32 @@ class AbsenceTest {
 
         world.await(store.delete(0, List.of("a")));
         assertThat(get(0, "a")).isEmpty();
+    }
+
+    @Test
+    void withTwoAwayNewKeysAreRefusedBeforeTheirTombstonesFillTheHeap() {
+        StoreTuning usual = SimStore.TUNING;
+        int most = 50;
+        SimStore five = new SimStore(1, 5, new StoreTuning(
+                usual.pageEntries(), usual.passPause(), usual.absence(), usual.scrubBytesPerSecond(), usual.reserveBytes(), most));
+        List<String> keys = IntStream.range(0, 100 * most)
+                .mapToObj(key -> "k" + key)
+                .filter(key -> !Holders.include(3, 5, key) && !Holders.include(4, 5, key))
+                .toList();
+        five.hosts[3].kill();
+        five.hosts[4].kill();
+        assertThatThrownBy(() -> keys.forEach(key -> {
+                    five.world.await(five.put(0, key, 1));
+                    five.world.await(five.delete(0, List.of(key)));
+                }))
+                .hasMessageContaining("too many deletes");
+        assertThat(five.nodes[0].local().size()).isLessThanOrEqualTo(most);
+
+        five.restart(3, five.disk(3));
+        five.restart(4, five.disk(4));
+        five.settle();
+        assertThat(five.nodes[0].local().size()).isZero();
+        five.world.await(five.put(0, keys.getLast(), 1));
     }
 
     private void assertTombstonesGoOnNodeZero() {

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Random requests under random faults. {@code -Dseeds=N} runs more, and {@code -Dseed=N} starts from one. */
 class ChaosTest {
     private static final StoreTuning IMPATIENT =
-            new StoreTuning(4, Duration.ofMillis(200), Duration.ZERO, 8 << 20, 4096);
+            new StoreTuning(4, Duration.ofMillis(200), Duration.ZERO, 8 << 20, 4096, 150_000);
 
     @ParameterizedTest(name = "with disks that rot and fill: {0}")
     @ValueSource(booleans = {false, true})
