@@ -14,12 +14,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
-/** Reads one partition's objects in the bucket, and tells a bad object, which is {@link Snapshot#unusable}, from an outage. */
+/** Reads and deletes one partition's objects in the bucket, and tells a bad object, which is {@link Snapshot#unusable}, from an outage. */
 final class SnapshotObjects {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(400);
     private static final int ATTEMPTS = 5;
     private static final int READS_AT_ONCE = 8;
+    private static final int DELETES_PER_REQUEST = 1000;
 
     private final Loop loop;
     private final Bucket bucket;
@@ -82,5 +84,9 @@ final class SnapshotObjects {
 
     CompletableFuture<List<Bucket.Item>> list() {
         return bucket.listAll(prefix, "");
+    }
+
+    CompletableFuture<?> delete(Stream<String> keys) {
+        return Futures.all(keys.gather(Gatherers.windowFixed(DELETES_PER_REQUEST)).map(bucket::delete).toList());
     }
 }

@@ -10,7 +10,6 @@ import dev.shardlog.cluster.Partition;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,8 +18,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +49,7 @@ final class Snapshots {
     /** Gives a download of the snapshot before some time to finish. One that is too slow starts on the new one. */
     private static final Duration SWEEP_DELAY = Duration.ofSeconds(10);
 
-    private static final int DELETES_PER_REQUEST = 1000;
+    private static final Duration COMMIT_PAUSE = Duration.ofSeconds(1);
     private static final int FAILED_UPLOADS_TO_REPORT = 2;
 
     private final IndexerContext around;
@@ -57,6 +57,10 @@ final class Snapshots {
     private final Partition partition;
     private final SnapshotObjects objects;
     private final CheckpointPace pace;
+
+    /** The keys of uploads that failed before they were proposed. They could take the room that the next one needs. */
+    private final Set<String> abandoned = new TreeSet<>();
+
     private long version = -1;
     private @Nullable Snapshot current;
     private long waitingSinceNs;
@@ -145,6 +149,7 @@ final class Snapshots {
 
     private void noteNewSnapshot(ClusterState state) {
         failedUploads = 0;
+        abandoned.clear();
         version = Snapshot.versionOf(state, partition);
         current = Snapshot.of(state, partition);
         shareOfPeriod = loop.random().nextDouble(LEAST_SHARE_OF_PERIOD, 1);
@@ -243,7 +248,21 @@ final class Snapshots {
         Snapshot next =
                 new Snapshot(around.name(), upload.manifestKey(), pin.positions(), false, lineage, pin.documents());
         lastUploadBytes = upload.totalBytes();
-        return upload.run().thenCompose(stored -> around.metadata().commit(next.replacing(partition, replaces)));
+        return upload.run()
+                .whenComplete((stored, error) -> {
+                    if (error != null) {
+                        abandon(upload.keys());
+                    }
+                })
+                // One that may yet be published must stay, so no other is begun beside it.
+                .thenCompose(stored -> loop.retry(
+                        COMMIT_PAUSE, () -> true, () -> around.metadata().commit(next.replacing(partition, replaces))));
+    }
+
+    private void abandon(List<String> keys) {
+        abandoned.addAll(keys);
+        List<String> doomed = List.copyOf(abandoned);
+        loop.detach(objects.delete(doomed.stream()).thenRun(() -> doomed.forEach(abandoned::remove)));
     }
 
     private void finish(@Nullable Failure failure) {
@@ -265,7 +284,6 @@ final class Snapshots {
      * however late it is acted on, and whatever any clock says.
      */
     private void sweep(Snapshot kept, long keptVersion) {
-        Bucket bucket = around.bucket();
         String newer = Snapshot.uploadsAfter(partition, keptVersion);
         loop.detach(loop.retry(
                 SWEEP_DELAY,
@@ -273,13 +291,10 @@ final class Snapshots {
                 () -> objects.manifestOf(kept)
                         .thenApply(SnapshotManifest::packKeys)
                         .thenCompose(used -> objects.list()
-                                .thenCompose(items -> Futures.all(items.stream()
+                                .thenCompose(items -> objects.delete(items.stream()
                                         .map(Bucket.Item::key)
                                         .filter(key -> key.compareTo(newer) < 0
                                                 && !used.contains(key)
-                                                && !key.equals(kept.manifest()))
-                                        .gather(Gatherers.windowFixed(DELETES_PER_REQUEST))
-                                        .map(bucket::delete)
-                                        .toList())))));
+                                                && !key.equals(kept.manifest())))))));
     }
 }

@@ -31,6 +31,7 @@ final class Upload {
     private final SnapshotManifest manifest;
     private final Deque<IndexFiles.Identity> unsent = new ArrayDeque<>();
     private final Deque<IndexFiles.Identity> reused = new ArrayDeque<>();
+    private final List<String> keys = new ArrayList<>();
     private final long totalBytes;
     private long sentOfFile;
 
@@ -72,6 +73,11 @@ final class Upload {
 
     long totalBytes() {
         return totalBytes;
+    }
+
+    /** Those that it has tried to put. */
+    List<String> keys() {
+        return keys;
     }
 
     CompletableFuture<Done> run() {
@@ -141,6 +147,7 @@ final class Upload {
     }
 
     private CompletableFuture<Done> put(String key, byte[] contents) {
+        keys.add(key);
         AtomicInteger attempts = new AtomicInteger();
         return around.loop().retry(RETRY_PAUSE, () -> attempts.incrementAndGet() < ATTEMPTS_PER_OBJECT, () -> {
             around.uploadedBytes().add(contents.length);

@@ -65,6 +65,40 @@ class SnapshotsTest {
     }
 
     @Test
+    void anOutageOfTheMetadataCostsEachReplicaOneUpload() {
+        Rig rig = started(1, 1);
+        write(rig, 200);
+        rig.awaitCleanup();
+        assertOnlyLiveObjectsRemain(rig);
+        rig.cutFromMetadata.addAll(BOTH);
+        write(rig, 200);
+        rig.world.runFor(Duration.ofMinutes(3));
+        assertThat(rig.bucket.keys("")).filteredOn(key -> key.endsWith("manifest")).hasSize(1 + BOTH.size());
+
+        rig.cutFromMetadata.clear();
+        rig.awaitCleanup();
+        assertOnlyLiveObjectsRemain(rig);
+        BOTH.forEach(name -> rig.restart(name, new MemoryFolders()));
+        rig.assertAgreesWithModel("shop");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void uploadsThatFailLeaveTheirRoomToTheNext(boolean deletesFailToo) {
+        Rig rig = started(1, 1);
+        SimBucket.Rule refusal = rig.bucket.refuse(call -> call.verb() == SimBucket.Verb.DELETE
+                ? deletesFailToo
+                : call.key().endsWith("manifest"));
+        write(rig, 200);
+        rig.world.runUntil(Duration.ofMinutes(1), "an upload", () -> refusal.hits() > 0);
+        rig.bucket.setCapacity(3 * rig.bucket.storedBytes());
+        rig.world.runFor(Duration.ofMinutes(1));
+        refusal.lift();
+        rig.awaitCleanup();
+        assertOnlyLiveObjectsRemain(rig);
+    }
+
+    @Test
     void manifestsThatHaveSwappedPlacesCountAsDamage() {
         Rig rig = started(1, 2);
         write(rig, 200);
