@@ -35,7 +35,8 @@ final class S3Errors {
         int status = refusal.statusCode();
         String code = code(refusal);
         Kind kind = switch (code) {
-            case "SlowDown" -> Kind.OVERLOADED;
+            // Ceph refuses a put over its quota with 403, and MinIO with 400. Cleanup may end either.
+            case "SlowDown", "QuotaExceeded", "XMinioAdminBucketQuotaExceeded" -> Kind.OVERLOADED;
             case "EntityTooLarge" -> Kind.TOO_LARGE;
             case "RequestTimeout", "RequestTimeTooSkewed", "ExpiredToken", "BadDigest", "OperationAborted" ->
                 Kind.RETRYABLE;

@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,18 +31,28 @@ class FullOfOpenSegmentsTest {
     /** Too little to end a segment. */
     private static final int WRITE_BYTES = 24 << 10;
 
-    @Test
-    void aShorterRetentionFreesThem() {
-        Scene scene = new Scene(1, new SimCluster.Shape(SHARDS, 3, 1, 1, 3, 1, 0, Duration.ofDays(2)), BROKERS);
-        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(OBJECTS, true)));
+    private static Scene onlyOn(String backend, int shards, int writers, int indexers) {
+        Scene scene = new Scene(1, new SimCluster.Shape(shards, 3, 1, writers, 3, 1, indexers, Duration.ofDays(2)), backend);
+        scene.world.await(
+                scene.clients.commit(new OrderCommand.Exclude(backend.equals(BROKERS) ? OBJECTS : BROKERS, true)));
         scene.allowCleanup();
-        for (int shard = 0; shard < SHARDS; shard++) {
+        return scene;
+    }
+
+    private static void writeToEachShard(Scene scene) {
+        for (int shard = 0; shard < scene.history.shards(); shard++) {
             List<Write> writes = List.of(scene.history.newWrite(shard, scene.clients.idIn(shard), WRITE_BYTES));
             scene.clients.record(
                     writes,
                     scene.world.await(scene.router.appendNumbered(
                             ProducerId.issue(scene.app), 1, writes, Duration.ofSeconds(2))));
         }
+    }
+
+    @Test
+    void aShorterRetentionFreesThem() {
+        Scene scene = onlyOn(BROKERS, SHARDS, 1, 0);
+        writeToEachShard(scene);
         scene.cluster
                 .names(Role.BROKER)
                 .forEach(name -> scene.cluster.node(name).disk().setCapacity(2 << 20));
@@ -54,6 +68,59 @@ class FullOfOpenSegmentsTest {
         assertThat(write).as("a write, once all has expired").isCompleted();
     }
 
+    private static void assertAShorterRetentionFreesAll(Scene scene) {
+        scene.world.await(scene.clients.commit(new SettingsCommand.Configure(null, 1000L)));
+        scene.runMillis(45_000);
+        assertThat(scene.cluster.state().shards().stream().filter(shard -> shard.chain().head() == 0).count())
+                .as("shards that are not cleaned up")
+                .isZero();
+    }
+
+    private static Scene atItsQuotaBut(int bytes) {
+        Scene scene = onlyOn(OBJECTS, 8, 1, 0);
+        writeToEachShard(scene);
+        scene.runMillis(60_000);
+        scene.cluster.bucket().setQuota(scene.cluster.bucket().storedBytes() + bytes);
+        return scene;
+    }
+
+    @Test
+    void aBucketWithAQuotaNeedsOnlyALittleRoom() {
+        assertAShorterRetentionFreesAll(atItsQuotaBut(WRITE_BYTES / 2));
+    }
+
+    @Test
+    @KnownBug(id = "hang-4", failsWith = "shards that are not cleaned up")
+    void oneAtItsQuotaNeedsNone() {
+        assertAShorterRetentionFreesAll(atItsQuotaBut(0));
+    }
+
+    @Test
+    @KnownBug(id = "hang-4", failsWith = "shards that are not cleaned up")
+    void norDoDisksThatAnotherProgramHasFilled() {
+        Scene scene = onlyOn(BROKERS, SHARDS, 1, 0);
+        writeToEachShard(scene);
+        scene.cluster.names(Role.BROKER).forEach(name -> scene.cluster.node(name).disk().setCapacity(0));
+        assertAShorterRetentionFreesAll(scene);
+    }
+
+    @Test
+    @KnownBug(id = "hang-4", failsWith = "shards that are not cleaned up")
+    void norDoesAStoreWhoseNextSnapshotIsLargerThanWhatTheLogLeavesFree() {
+        Scene scene = onlyOn(OBJECTS, 1, 1, 1);
+        SimBucket.Rule notYet = scene.cluster.bucket().refuse(call -> call.key().contains(SnapshotPointers.PREFIX));
+        Http http = new Http(scene.cluster, "shopper");
+        byte[] noise = new byte[4 << 10];
+        for (int write = 0; write < 30; write++) {
+            scene.world.random().nextBytes(noise);
+            http.await("PUT /shop/_doc/" + write % 20, "{\"code\":\"" + HexFormat.of().formatHex(noise) + "\"}");
+        }
+        scene.runMillis(60_000);
+        scene.cluster.bucket().setCapacity(scene.cluster.bucket().storedBytes() * 11 / 10);
+        notYet.lift();
+        assertAShorterRetentionFreesAll(scene);
+    }
+
     enum Meanwhile {
         NOTHING,
         A_WRITER_DIES,
@@ -65,19 +132,10 @@ class FullOfOpenSegmentsTest {
     @ParameterizedTest
     @MethodSource("cases")
     void soItDoesUnderWritesThatWait(String backend, Meanwhile meanwhile) {
-        Scene scene = new Scene(1, new SimCluster.Shape(SHARDS, 3, 1, 2, 3, 1, 0, Duration.ofDays(2)), backend);
-        scene.world.await(
-                scene.clients.commit(new OrderCommand.Exclude(backend.equals(BROKERS) ? OBJECTS : BROKERS, true)));
-        scene.allowCleanup();
+        Scene scene = onlyOn(backend, SHARDS, 2, 0);
         Scene.Call first = scene.call(0);
         Ack firstAck = first.await();
-        for (int shard = 0; shard < SHARDS; shard++) {
-            List<Write> writes = List.of(scene.history.newWrite(shard, scene.clients.idIn(shard), WRITE_BYTES));
-            scene.clients.record(
-                    writes,
-                    scene.world.await(scene.router.appendNumbered(
-                            ProducerId.issue(scene.app), 1, writes, Duration.ofSeconds(2))));
-        }
+        writeToEachShard(scene);
         scene.cluster
                 .names(Role.BROKER)
                 .forEach(name -> scene.cluster.node(name).disk().setCapacity(2 << 20));

@@ -1,8 +1,10 @@
 package dev.shardlog.simulator;
 
 import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.log.Segment;
 import dev.shardlog.protocol.ProducerId;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +65,20 @@ class MetadataOutageTest {
 
         long tail = scene.call(0).await().position() + 1;
         scene.until("the consumer has every write", () -> consumer.hasReached(Map.of(0, tail)));
+    }
+
+    /** Its first upload waits for the metadata while the other is down. That upload is a checkpoint, and no later write. */
+    @Test
+    void aServiceThatRestartedBesideADeadOneTakesItsFirstWriteWithoutMetadata() {
+        Scene idle = new Scene(4, OBJECTS);
+        idle.world.await(idle.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
+        idle.cluster.node("object-log-2").kill();
+        idle.cluster.reboot("object-log-1");
+        idle.runMillis(5000);
+        idle.cluster.names(Role.METADATA).forEach(name -> idle.cluster.node(name).kill());
+        var writes = IntStream.range(0, 4).mapToObj(shard -> idle.call(shard).send()).toList();
+        idle.runMillis(1000);
+        assertThat(writes).allSatisfy(write -> assertThat(write).isCompleted());
     }
 
     /** Has a shop with an indexer lose its metadata store, and returns its client. */

@@ -84,6 +84,7 @@ public final class SimBucket {
     private final Set<String> damagedKeys = new HashSet<>();
     private long putBytes;
     private long capacityBytes = Long.MAX_VALUE;
+    private long quotaBytes = Long.MAX_VALUE;
     private long linkBytesPerSecond;
     private int putsOnLink;
     private Speed speed = Speed.LOCAL;
@@ -124,6 +125,11 @@ public final class SimBucket {
     /** While it holds so much, it refuses every put but those for the reserve, as the bundled store does. */
     public void setCapacity(long bytes) {
         capacityBytes = bytes;
+    }
+
+    /** While it holds so much, it refuses every put, as an outside bucket with a quota does. */
+    public void setQuota(long bytes) {
+        quotaBytes = bytes;
     }
 
     public long storedBytes() {
@@ -285,16 +291,20 @@ public final class SimBucket {
 
         @Override
         public CompletableFuture<Done> put(String key, byte[] contents) {
-            if (capacityBytes < Long.MAX_VALUE && storedBytes() + contents.length > capacityBytes) {
-                return node.sleep(Duration.ofMillis(2)).thenApply(woken -> {
-                    throw new Failure(Failure.Kind.OVERLOADED, "the store is full");
-                });
-            }
-            return putInReserve(key, contents);
+            return putWithin(Math.min(capacityBytes, quotaBytes), key, contents);
         }
 
         @Override
         public CompletableFuture<Done> putInReserve(String key, byte[] contents) {
+            return putWithin(quotaBytes, key, contents);
+        }
+
+        private CompletableFuture<Done> putWithin(long mostBytes, String key, byte[] contents) {
+            if (mostBytes < Long.MAX_VALUE && storedBytes() + contents.length > mostBytes) {
+                return node.sleep(Duration.ofMillis(2)).thenApply(woken -> {
+                    throw new Failure(Failure.Kind.OVERLOADED, "the store is full");
+                });
+            }
             putBytes += contents.length;
             return patience.run(
                     contents.length,
