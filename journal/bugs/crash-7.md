@@ -26,4 +26,5 @@ so a witness now outvotes it, in reads too, and also beside an old disk. `StoreR
 
 **Cost.** An absent store counts as an old disk: if both others also lose their inventories before it is back, deleted objects return as garbage. What the budgets cost large reads and compaction was not measured.
 
-**Left.** Tombstones still pile up while two processes of a larger store are away, when it takes few deletes anyway. They also do if a store goes just as another returns with a put that only it has, from the last moments before: only the absent one can judge that put.
+**With two stores away,** or in the state of [hang-25](hang-25.md), no tombstone can go. The cap refused only deletes of unknown keys, so putting and deleting new ones still grew memory without bound. Past the cap, new objects are now refused too,
+once as many keys have come since the horizon last rose. A mass delete in a healthy store therefore refuses no put. `AbsenceTest.withTwoAwayNewKeysAreRefusedBeforeTheirTombstonesFillTheHeap` fails without that.

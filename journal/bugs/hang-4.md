@@ -1,6 +1,6 @@
 # hang-4: a backend that is full of open segments never recovered
 
-**Fixed.**
+**Open in part;** the end says which.
 
 **Found by** the testers of the log, of the object log and of the record of requests (models).
 
@@ -19,4 +19,15 @@
 
 **Cost.** Two more segments in each shard's chain. A PUT for the reserve carries one item of user metadata.
 
-**Left.** An outside bucket with a quota keeps nothing back, and nor does a disk that another program has filled to the last byte. There the operator must make a little room.
+**Quotas.** Ceph and MinIO refuse with 403 and 400, which did not count as full, so no shard cut to a checkpoint. In simulation 20 KB of room then freed none of 64 shards, and with those errors taken for a full store it freed all
+(`S3ErrorsTest`, `aBucketWithAQuotaNeedsOnlyALittleRoom`). No real store with a quota was tried.
+
+## What is left
+
+Cleanup needs a little room that is not there. Each case has a test in `FullOfOpenSegmentsTest` that is expected to fail, and ends once the operator makes room.
+
+| Case | Why it is not fixed |
+|---|---|
+| A bucket is at its quota, and no segment has ended | A spare object, deleted on need, would give the room; the simulation above stood in for one. It was not built: nothing keeps other services and indexers from taking that room first |
+| Another program has filled the disk, and no segment has ended | The same with a spare file, where that program takes the room. Not tried |
+| The next snapshot is larger than the tenth of a bundled store that the log leaves (a tester's find) | Nothing bounds a snapshot by the log. Lending it the reserve would add only 128 MiB, and starve checkpoints and fences. Cleanup without a snapshot would leave an indexer's unsynced files as the last copy. Not tried |
