@@ -58,8 +58,7 @@ final class WholeBody implements AsyncResponseTransformer<GetObjectResponse, byt
 
     /** Returns the SDK's future of this get. Failing that closes its connection. */
     CompletableFuture<byte[]> failedWhenStalled(CompletableFuture<byte[]> get) {
-        var _ = stalled.thenRun(
-                () -> get.completeExceptionally(new TimeoutException("the object came too slowly")));
+        var _ = stalled.thenRun(() -> get.completeExceptionally(new TimeoutException("the object came too slowly")));
         return get;
     }
 

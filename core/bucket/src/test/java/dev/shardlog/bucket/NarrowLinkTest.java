@@ -100,12 +100,14 @@ class NarrowLinkTest {
 
     @Test
     void oneWhoseBytesStopIsGivenUp() {
-        assertThatThrownBy(() -> insist(2, () -> bucket.get("stalls"))).hasMessageContaining("the object came too slowly");
+        assertThatThrownBy(() -> insist(2, () -> bucket.get("stalls")))
+                .hasMessageContaining("the object came too slowly");
     }
 
     @Test
     void soIsOneThatTrickles() {
-        assertThatThrownBy(() -> insist(1, () -> bucket.get("trickles"))).hasMessageContaining("the object came too slowly");
+        assertThatThrownBy(() -> insist(1, () -> bucket.get("trickles")))
+                .hasMessageContaining("the object came too slowly");
     }
 
     @Test

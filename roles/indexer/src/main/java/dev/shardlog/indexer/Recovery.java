@@ -367,7 +367,11 @@ final class Recovery {
             opened.store().close();
             throw Snapshot.unusable(snapshot.manifest() + " is the manifest of another snapshot");
         }
-        if (UnbrokenLog.hasLostAny(state, partition.shards(), snapshot.positions(), opened.applier().openedEpochs())) {
+        if (UnbrokenLog.hasLostAny(
+                state,
+                partition.shards(),
+                snapshot.positions(),
+                opened.applier().openedEpochs())) {
             opened.store().close();
             throw Snapshot.unusable("snapshot " + snapshot.manifest() + " has a write that the log has lost");
         }

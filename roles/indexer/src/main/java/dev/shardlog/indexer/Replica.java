@@ -114,7 +114,8 @@ final class Replica implements LocalCopy {
         this.jobs = new SegmentJobs(around, this, applier, lanes.jobs(), memory, bufferBytes);
         this.feeds = new Feeds(
                 loop,
-                new UnbrokenLog(loop, around.log(), around.metadata(), partition.shards(), applied, applier.openedEpochs()),
+                new UnbrokenLog(
+                        loop, around.log(), around.metadata(), partition.shards(), applied, applier.openedEpochs()),
                 partition.shards(),
                 bufferBytes / 2,
                 applySoon::request,

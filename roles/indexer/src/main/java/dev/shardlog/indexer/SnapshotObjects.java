@@ -87,6 +87,8 @@ final class SnapshotObjects {
     }
 
     CompletableFuture<?> delete(Stream<String> keys) {
-        return Futures.all(keys.gather(Gatherers.windowFixed(DELETES_PER_REQUEST)).map(bucket::delete).toList());
+        return Futures.all(keys.gather(Gatherers.windowFixed(DELETES_PER_REQUEST))
+                .map(bucket::delete)
+                .toList());
     }
 }

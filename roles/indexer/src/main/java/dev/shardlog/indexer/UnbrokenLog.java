@@ -40,7 +40,13 @@ final class UnbrokenLog implements LogSource {
     private final Map<Integer, Failure> overruns = new HashMap<>();
     private boolean asking;
 
-    UnbrokenLog(Loop loop, LogSource log, Metadata metadata, List<Integer> shards, long[] opened, List<AppliedEpochs> epochs) {
+    UnbrokenLog(
+            Loop loop,
+            LogSource log,
+            Metadata metadata,
+            List<Integer> shards,
+            long[] opened,
+            List<AppliedEpochs> epochs) {
         this.loop = loop;
         this.log = log;
         this.metadata = metadata;

@@ -73,7 +73,9 @@ class SnapshotsTest {
         rig.cutFromMetadata.addAll(BOTH);
         write(rig, 200);
         rig.world.runFor(Duration.ofMinutes(3));
-        assertThat(rig.bucket.keys("")).filteredOn(key -> key.endsWith("manifest")).hasSize(1 + BOTH.size());
+        assertThat(rig.bucket.keys(""))
+                .filteredOn(key -> key.endsWith("manifest"))
+                .hasSize(1 + BOTH.size());
 
         rig.cutFromMetadata.clear();
         rig.awaitCleanup();

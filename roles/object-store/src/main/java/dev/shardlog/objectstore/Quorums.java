@@ -199,16 +199,16 @@ final class Quorums {
 
     CompletableFuture<Listing> list(Span span) {
         return read(new Read(peers.all(), span, key -> true, false), NOBODY).thenCompose(found -> {
-                    List<KeyVersion> live = found.live();
-                    String resumeAfter = found.resumeAfter();
-                    if (live.isEmpty() && resumeAfter != null) {
-                        return list(new Span(span.prefix(), resumeAfter, span.limit()));
-                    }
-                    return completedFuture(
-                            live.size() > span.limit()
-                                    ? new Listing(live.subList(0, span.limit()), true)
-                                    : new Listing(live, resumeAfter != null));
-                });
+            List<KeyVersion> live = found.live();
+            String resumeAfter = found.resumeAfter();
+            if (live.isEmpty() && resumeAfter != null) {
+                return list(new Span(span.prefix(), resumeAfter, span.limit()));
+            }
+            return completedFuture(
+                    live.size() > span.limit()
+                            ? new Listing(live.subList(0, span.limit()), true)
+                            : new Listing(live, resumeAfter != null));
+        });
     }
 
     /** Succeeds if enough nodes are caught up to serve requests. It also learns their tokens. */
@@ -261,7 +261,8 @@ final class Quorums {
         return rows.stream()
                 .filter(row -> row.copies() == 1)
                 .min(Comparator.comparingLong(row -> row.newest().version()))
-                .flatMap(row -> row.byNode().keySet().stream().filter(row::hasNewest).findFirst())
+                .flatMap(row ->
+                        row.byNode().keySet().stream().filter(row::hasNewest).findFirst())
                 .orElse(NOBODY);
     }
 

@@ -12,7 +12,12 @@ import java.time.Duration;
  * @param mostTombstones beyond which writes that add a key to memory may have to wait for the comparisons
  */
 public record StoreTuning(
-        int pageEntries, Duration passPause, Duration absence, long scrubBytesPerSecond, long reserveBytes, int mostTombstones) {
+        int pageEntries,
+        Duration passPause,
+        Duration absence,
+        long scrubBytesPerSecond,
+        long reserveBytes,
+        int mostTombstones) {
     public static final StoreTuning DEFAULT =
             new StoreTuning(1000, Duration.ofSeconds(1), Duration.ofSeconds(5), 8 << 20, 256 << 20, 150_000);
 }

@@ -176,8 +176,16 @@ class AbsenceTest {
     void withTwoAwayNewKeysAreRefusedBeforeTheirTombstonesFillTheHeap() {
         StoreTuning usual = SimStore.TUNING;
         int most = 50;
-        SimStore five = new SimStore(1, 5, new StoreTuning(
-                usual.pageEntries(), usual.passPause(), usual.absence(), usual.scrubBytesPerSecond(), usual.reserveBytes(), most));
+        SimStore five = new SimStore(
+                1,
+                5,
+                new StoreTuning(
+                        usual.pageEntries(),
+                        usual.passPause(),
+                        usual.absence(),
+                        usual.scrubBytesPerSecond(),
+                        usual.reserveBytes(),
+                        most));
         List<String> keys = IntStream.range(0, 100 * most)
                 .mapToObj(key -> "k" + key)
                 .filter(key -> !Holders.include(3, 5, key) && !Holders.include(4, 5, key))

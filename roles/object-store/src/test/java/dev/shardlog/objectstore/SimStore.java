@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 
 /** The replicated store in a simulated world. An object's contents follow from its size. */
 final class SimStore {
-    static final StoreTuning TUNING = new StoreTuning(4, Duration.ofMillis(200), Duration.ofMinutes(1), 8 << 20, 4096, 150_000);
+    static final StoreTuning TUNING =
+            new StoreTuning(4, Duration.ofMillis(200), Duration.ofMinutes(1), 8 << 20, 4096, 150_000);
 
     final World world;
     final SimNode[] hosts;

@@ -32,7 +32,8 @@ class FullOfOpenSegmentsTest {
     private static final int WRITE_BYTES = 24 << 10;
 
     private static Scene onlyOn(String backend, int shards, int writers, int indexers) {
-        Scene scene = new Scene(1, new SimCluster.Shape(shards, 3, 1, writers, 3, 1, indexers, Duration.ofDays(2)), backend);
+        Scene scene =
+                new Scene(1, new SimCluster.Shape(shards, 3, 1, writers, 3, 1, indexers, Duration.ofDays(2)), backend);
         scene.world.await(
                 scene.clients.commit(new OrderCommand.Exclude(backend.equals(BROKERS) ? OBJECTS : BROKERS, true)));
         scene.allowCleanup();
@@ -71,7 +72,9 @@ class FullOfOpenSegmentsTest {
     private static void assertAShorterRetentionFreesAll(Scene scene) {
         scene.world.await(scene.clients.commit(new SettingsCommand.Configure(null, 1000L)));
         scene.runMillis(45_000);
-        assertThat(scene.cluster.state().shards().stream().filter(shard -> shard.chain().head() == 0).count())
+        assertThat(scene.cluster.state().shards().stream()
+                        .filter(shard -> shard.chain().head() == 0)
+                        .count())
                 .as("shards that are not cleaned up")
                 .isZero();
     }
@@ -100,7 +103,9 @@ class FullOfOpenSegmentsTest {
     void norDoDisksThatAnotherProgramHasFilled() {
         Scene scene = onlyOn(BROKERS, SHARDS, 1, 0);
         writeToEachShard(scene);
-        scene.cluster.names(Role.BROKER).forEach(name -> scene.cluster.node(name).disk().setCapacity(0));
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).disk().setCapacity(0));
         assertAShorterRetentionFreesAll(scene);
     }
 
@@ -113,7 +118,9 @@ class FullOfOpenSegmentsTest {
         byte[] noise = new byte[4 << 10];
         for (int write = 0; write < 30; write++) {
             scene.world.random().nextBytes(noise);
-            http.await("PUT /shop/_doc/" + write % 20, "{\"code\":\"" + HexFormat.of().formatHex(noise) + "\"}");
+            http.await(
+                    "PUT /shop/_doc/" + write % 20,
+                    "{\"code\":\"" + HexFormat.of().formatHex(noise) + "\"}");
         }
         scene.runMillis(60_000);
         scene.cluster.bucket().setCapacity(scene.cluster.bucket().storedBytes() * 11 / 10);

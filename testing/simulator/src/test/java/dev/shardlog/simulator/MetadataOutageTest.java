@@ -75,8 +75,11 @@ class MetadataOutageTest {
         idle.cluster.node("object-log-2").kill();
         idle.cluster.reboot("object-log-1");
         idle.runMillis(5000);
-        idle.cluster.names(Role.METADATA).forEach(name -> idle.cluster.node(name).kill());
-        var writes = IntStream.range(0, 4).mapToObj(shard -> idle.call(shard).send()).toList();
+        idle.cluster
+                .names(Role.METADATA)
+                .forEach(name -> idle.cluster.node(name).kill());
+        var writes =
+                IntStream.range(0, 4).mapToObj(shard -> idle.call(shard).send()).toList();
         idle.runMillis(1000);
         assertThat(writes).allSatisfy(write -> assertThat(write).isCompleted());
     }
