@@ -1,17 +1,28 @@
 # loss-20: a position is given again after two bad disks and a power loss
 
-**Narrowed, and open.** A tester's lead (a model's), shown in the simulator and not on real processes.
+**Fixed for damage of every kind. Open for an old disk, where no fix is possible.** A tester's lead (a model's), shown in the simulator and not on real processes.
 
-**How it shows.** Only two brokers have a shard's last acknowledged block. They lose power within a second, before their receipts are synced. One copy rots, and the other's disk is lost.
-The write has no sound copy, so the shard should wait. It opens short instead.
+**How it showed.** Only two brokers had a shard's last acknowledged block. They lost power within a second, before their receipts were synced. One copy rotted, and the other's disk was lost.
+The write had no sound copy, so the shard should have waited. It opened short instead.
 
-**Cause.** A bad last frame that no receipt lists is just what a torn write leaves. A power loss with a torn write and one lost disk must not hold a shard, and the disks are the same in both cases.
+**Cause.** A bad last frame that no receipt lists is just what a torn write leaves, and a torn write beside one lost disk must not hold a shard.
 
-**Fix, in part.** When two of a segment's brokers have restarted or are down, a takeover asks the indexers, writers and consumers' positions, as it does for a tail from a bucket. If one has seen more, the shard waits and says so.
-That also covers an old disk beside a lost one.
+**Fix.** A broker syncs a receipt of 32 bytes for each block, after the block and before its answer (`ReceiptLog`). An acknowledged block therefore has two receipts, and a torn one none.
+The files of earlier releases are unchanged, and two new ones lie beside them. When two of a segment's brokers have restarted or are down, a takeover also asks the indexers, writers and consumers' positions, and waits if one has seen more.
 
-**Rejected.** Syncing a receipt after each frame and before its answer would tell the two cases apart. It doubles the syncs and the latency of every write, saves no data, and still misses an old disk. It was not built.
+| Cheaper way | Why not |
+|---|---|
+| Checks for each sector, or a second header, in the frame's own sync | They tell a flipped bit from a tear. But a sector that reverts after the sync leaves the very bytes of a sector that never arrived, and a missing file leaves nothing |
+| Wait after any bad last frame beside a lost disk | A power loss and one lost disk would then hold a shard for good |
+| A mark in the next frame, with the answer held until then | The same delay, a new format, and it misses a missing file |
+| Sync the whole list of receipts for each commit | Its size grows with the open segments, not with the commit |
 
-**Tests.** `LostBrokerTailTest.anIndexerIsAWitness`. `noPositionIsGivenAgainWhenNobodyHasSeenIt` is expected to fail.
+**Found on the way.** A log of one receipt passed the checksum of a list, so a swap of their names stopped the broker. Seed 122 of `BrokerChaosTest` showed it; the log's checksum is now inverted.
 
-**Cost.** Such a takeover waits up to 100 ms for a silent indexer or writer.
+**Tests.** `BrokerDamageTest.soItDoesWhenTheBlockWasConfirmedJustBeforeAPowerLoss` tries five kinds of damage, and `aWriteThatAPowerLossInterruptsBesideOneLostDiskHoldsNoTakeover` guards the other side.
+`LostBrokerTailTest.noPositionIsGivenAgainWhenNobodyHasSeenIt` is the first case, and `anIndexerIsAWitness` has an old disk.
+
+**Cost.** An append to brokers waits for two syncs in a row, and a broker makes up to twice as many. The first case of hang-10 no longer needs the block to be a second old. A takeover that asks witnesses waits up to 100 ms for a silent one.
+
+**Left.** One broker returns with an old copy of its whole disk, the other's is lost or old too, and nobody has seen the write. Every disk is then as it would be had the write never been sent, so only a commit to the metadata for each write could tell.
+`norWhenTheFirstDiskIsAnOldCopy` is expected to fail.

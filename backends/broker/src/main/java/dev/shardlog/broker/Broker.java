@@ -102,11 +102,9 @@ public final class Broker {
         }
         request.closed().forEach(gate::seal);
         loop.when(
-                store.write(kept.size() == blocks.size() ? request.blocks() : Block.join(kept), kept),
-                done -> {
-                    answer.complete(new AppendBlocks.Synced(List.copyOf(sealed)));
-                    receipts.update();
-                },
+                store.write(kept.size() == blocks.size() ? request.blocks() : Block.join(kept), kept)
+                        .thenCompose(done -> receipts.add(kept)),
+                done -> answer.complete(new AppendBlocks.Synced(List.copyOf(sealed))),
                 answer::completeExceptionally);
         return answer;
     }

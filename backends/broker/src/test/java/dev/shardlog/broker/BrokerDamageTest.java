@@ -11,12 +11,14 @@ import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.StorageFault;
 import dev.shardlog.testkit.TestAppender;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage costs nothing while one sound copy of each block exists, and is never taken for absence. */
@@ -85,6 +87,52 @@ class BrokerDamageTest {
         assertTakeoverWaitsFor("a sound copy of offset " + offset, "A had it", "B came back with an empty disk");
         scene.brokers.losePowerAndRestart();
         assertTakeoverWaitsFor("a sound copy of offset " + offset);
+    }
+
+    /** The power fails the moment that the block is confirmed, at any point of the receipts' turns. */
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SWAPPED_FILES")
+    void soItDoesWhenTheBlockWasConfirmedJustBeforeAPowerLoss(StorageFault fault) {
+        for (int millis = 0; millis < 3000; millis += 230) {
+            Scene trial = new Scene(millis, 3);
+            trial.brokers.node("C").kill();
+            trial.registry.judge("C", Liveness.DOWN);
+            trial.runMillis(10);
+            TestAppender writer = trial.written(1);
+            trial.runMillis(millis);
+            writer.appendBlocks(1);
+            trial.await("confirmation", writer::allDurable);
+            trial.brokers.names().forEach(name -> trial.brokers.node(name).kill());
+            SimDisk disk = trial.brokers.disk("A");
+            disk.losePower();
+            String other = disk.filesWithData().getLast();
+            for (Scene.Place place : trial.placesOf("A", block(writer, 1))) {
+                fault.strike(disk, place.file(), place.at(), other, trial.world.random());
+            }
+            trial.brokers.restart("B", trial.brokers.emptyDisk());
+            trial.brokers.losePowerAndRestart();
+            trial.runMillis(3000);
+
+            assertThatThrownBy(() -> trial.world.await(trial.loglet("S", SEGMENT).findTail()))
+                    .hasMessageContaining("A had it");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void aWriteThatAPowerLossInterruptsBesideOneLostDiskHoldsNoTakeover(int diskCalls) {
+        for (int seed = 0; seed < 10; seed++) {
+            Scene trial = new Scene(seed, 3);
+            TestAppender writer = trial.written(3);
+            trial.brokers.disk("A").losePowerAfter(diskCalls);
+            trial.appendExceptTo(writer, "C");
+            trial.client("W").kill();
+            assertThat(writer.durable()).isEqualTo(3);
+            trial.brokers.restart("B", trial.brokers.emptyDisk());
+            trial.brokers.losePowerAndRestart();
+
+            assertThat(trial.recover("S")).isBetween(3L, 4L);
+        }
     }
 
     @Test
@@ -269,7 +317,7 @@ class BrokerDamageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"receipts-a", "0000000000000001.blocks.draft"})
+    @ValueSource(strings = {"receipts-a", "receipts-log-a", "0000000000000001.blocks.draft"})
     void blocksUnderANameThatIsOverwrittenOrDeletedAreRescued(String name) {
         TestAppender writer = endedInClosedFiles();
         SimDisk disk = scene.brokers.disk("A");
@@ -282,6 +330,16 @@ class BrokerDamageTest {
         files("B", ".blocks").forEach(scene.brokers.disk("B")::loseFile);
         restartWithEmptyDisk("C");
         assertAllHold(writer, 30);
+    }
+
+    @Test
+    void aListAndALogOfReceiptsThatHaveSwappedNamesStopNoBroker() {
+        TestAppender writer = scene.written(1);
+        scene.brokers.disk("A").swapFiles("receipts-a", "receipts-log-a");
+        scene.brokers.losePowerAndRestart();
+
+        assertThat(scene.recover("S")).isEqualTo(1);
+        scene.assertReadable(writer, 1);
     }
 
     @Test

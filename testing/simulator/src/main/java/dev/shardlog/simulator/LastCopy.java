@@ -19,9 +19,6 @@ import java.util.stream.IntStream;
 final class LastCopy {
     private static final int SHARD = 0;
 
-    /** A broker's receipts lag behind its blocks. */
-    private static final Duration RECEIPTS = Duration.ofMillis(150);
-
     private final FaultContext stage;
     private final SimCluster cluster;
     private final World world;
@@ -49,7 +46,6 @@ final class LastCopy {
         long acked = clients.history().ackedUntil(SHARD);
         if (acked > open.start()) {
             long offset = open.offsetOf(random.nextLong(open.start(), acked));
-            world.runFor(RECEIPTS);
             strike(open, offset);
             world.runFor(Duration.ofSeconds(10));
             check(open, clients.history());

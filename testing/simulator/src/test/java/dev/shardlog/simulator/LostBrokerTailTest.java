@@ -10,9 +10,10 @@ import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimDisk;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** Two brokers confirm a write and lose power. One's copy rots, which looks like a torn write, and the other's disk is lost. */
+/** Two brokers confirm a write and lose power at once. One returns without it, and the other's disk is lost. */
 class LostBrokerTailTest {
     private static Scene scene(int indexers) {
         Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, indexers, Duration.ofHours(1)), BROKERS);
@@ -22,14 +23,13 @@ class LostBrokerTailTest {
         return scene;
     }
 
-    private static void assertWaitsUntilTheDiskIsBack(Scene scene, String because) {
-        Segment open = scene.open(0);
+    private static void assertWaitsUntilTheDiskIsBack(Scene scene, UnaryOperator<SimDisk> fault, String because) {
         scene.cluster
                 .names(Role.WRITER, Role.BROKER)
                 .forEach(name -> scene.cluster.node(name).kill());
-        SimDisk rotten = scene.cluster.node("broker-1").disk();
-        rotten.losePower();
-        Rot.destroy(rotten, open.id(), open.offsetOf(1));
+        SimDisk first = scene.cluster.node("broker-1").disk();
+        first.losePower();
+        scene.cluster.start("broker-1", fault.apply(first));
         SimDisk lost = scene.cluster.node("broker-2").disk();
         scene.cluster.start("broker-2", new SimDisk(scene.world.random()));
         scene.cluster.names().stream()
@@ -51,19 +51,38 @@ class LostBrokerTailTest {
         Http http = new Http(scene.cluster, "shopper");
         http.await("PUT /shop/_doc/first", "{}");
         scene.runMillis(2000);
+        SimDisk old = scene.cluster.node("broker-1").disk().copy();
         http.await("PUT /shop/_doc/lost", "{}");
 
-        assertWaitsUntilTheDiskIsBack(scene, "indexer-1 has applied them");
+        assertWaitsUntilTheDiskIsBack(scene, latest -> old, "indexer-1 has applied them");
     }
 
     @Test
-    @KnownBug(id = "loss-20", failsWith = "the shard has opened short")
     void noPositionIsGivenAgainWhenNobodyHasSeenIt() {
         Scene scene = scene(0);
         scene.call(0).await();
         scene.runMillis(2000);
         scene.call(0).await();
+        Segment open = scene.open(0);
 
-        assertWaitsUntilTheDiskIsBack(scene, "");
+        assertWaitsUntilTheDiskIsBack(
+                scene,
+                disk -> {
+                    Rot.destroy(disk, open.id(), open.offsetOf(1));
+                    return disk;
+                },
+                "broker-1 had it");
+    }
+
+    @Test
+    @KnownBug(id = "loss-20", failsWith = "the shard has opened short")
+    void norWhenTheFirstDiskIsAnOldCopy() {
+        Scene scene = scene(0);
+        scene.call(0).await();
+        scene.runMillis(2000);
+        SimDisk old = scene.cluster.node("broker-1").disk().copy();
+        scene.call(0).await();
+
+        assertWaitsUntilTheDiskIsBack(scene, latest -> old, "");
     }
 }

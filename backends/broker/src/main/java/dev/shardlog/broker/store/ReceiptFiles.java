@@ -1,11 +1,11 @@
 package dev.shardlog.broker.store;
 
+import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
-import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Wire;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
@@ -32,13 +32,11 @@ import org.jspecify.annotations.Nullable;
  * | crc 4 | {@link Contents}, as CBOR |      or no bytes, when there is nothing to say
  * </pre>
  *
- * No append waits for them, so they lag: by 50 ms, or by a second after a power loss. They never claim too much. One
- * file is overwritten while the other is at rest and synced, and they change places at each sync.
+ * They are overwritten in turn, one each second, and a {@link ReceiptLog} has what came since. Neither ever claims too much.
  */
 public final class ReceiptFiles {
     private static final List<String> NAMES = List.of("receipts-a", "receipts-b");
 
-    private static final Duration WRITE_GAP = Duration.ofMillis(50);
     private static final Duration SYNC_EVERY = Duration.ofSeconds(1);
 
     /** They are written afresh after this many syncs even if nothing has changed, which undoes any rot. */
@@ -59,14 +57,13 @@ public final class ReceiptFiles {
     private final Predicate<SegmentId> isOpen;
     private final Supplier<Collection<SegmentId>> appendedTo;
     private final Worker worker;
-    private final Trigger write;
+    private final ReceiptLog log;
     private final Map<SegmentId, Ranges> inherited = new TreeMap<>();
     private final @Nullable Contents[] durable = new Contents[NAMES.size()];
     private List<Long> runsSinceEmpty = List.of();
     private int slot;
     private int syncs;
     private boolean syncIsDue;
-    private boolean writeIsDue;
     private boolean busy;
 
     /** @param appendedTo the open segments that this run has taken appends for */
@@ -82,18 +79,19 @@ public final class ReceiptFiles {
         this.isOpen = isOpen;
         this.appendedTo = appendedTo;
         this.worker = loop.worker("receipts");
-        this.write = new Trigger(loop, WRITE_GAP, this::write);
+        this.log = new ReceiptLog(loop, disk, store);
     }
 
     /** Tells the store what earlier runs had. It must complete before this run stores a block or answers a seal. */
     public CompletableFuture<Done> start(long incarnation) {
-        return worker.run(this::load).thenCompose(found -> {
+        CompletableFuture<Void> logged = worker.run(() -> ReceiptLog.load(disk)).thenAccept(inherited::putAll);
+        return logged.thenCompose(done -> worker.run(this::load)).thenCompose(found -> {
             for (Contents contents : found) {
                 for (Synced synced : contents.synced()) {
                     inherited.merge(synced.segment(), synced.offsets(), Ranges::plus);
-                    store.expect(synced.segment(), synced.offsets());
                 }
             }
+            inherited.forEach(store::expect);
             List<Long> runs = found.stream()
                     .flatMap(contents -> contents.runsSinceEmpty().stream())
                     .toList();
@@ -131,9 +129,9 @@ public final class ReceiptFiles {
                 : Long.MAX_VALUE;
     }
 
-    /** Called when blocks have been synced. */
-    public void update() {
-        write.request();
+    /** Notes blocks that the store has synced. They may be confirmed once it completes, which it does in the order of calls. */
+    public CompletableFuture<Done> add(List<Block> blocks) {
+        return log.add(blocks);
     }
 
     /** Called while no segment is open that names an earlier run of this broker. */
@@ -145,24 +143,19 @@ public final class ReceiptFiles {
     }
 
     private void sync() {
-        if (++syncs % REFRESH_EVERY == 0) {
-            Arrays.fill(durable, null);
-        }
-        syncIsDue = true;
-        write.request();
-    }
-
-    private void write() {
-        writeIsDue = busy;
+        syncIsDue = busy;
         if (busy) {
             return;
         }
+        if (++syncs % REFRESH_EVERY == 0) {
+            Arrays.fill(durable, null);
+        }
         Contents contents = contents();
-        boolean andSync = syncIsDue;
         int target = slot;
-        syncIsDue = false;
-        slot = andSync ? 1 - slot : slot;
+        slot = 1 - slot;
+        Runnable listed = log.whenListed(contents.synced().isEmpty());
         if (contents.equals(durable[target])) {
+            listed.run();
             return;
         }
         durable[target] = null;
@@ -174,25 +167,32 @@ public final class ReceiptFiles {
                     if (rescued) {
                         store.adopt(unusedId);
                     }
-                    return worker.run(() -> store(name, contents, andSync));
+                    return worker.run(() -> store(name, contents));
                 });
-        loop.after(stored.thenRun(() -> durable[target] = andSync ? contents : null), () -> {
+        CompletableFuture<Void> noted = stored.thenRun(() -> {
+            durable[target] = contents;
+            listed.run();
+        });
+        loop.after(noted, () -> {
             busy = false;
-            if (writeIsDue) {
-                write.request();
+            if (syncIsDue) {
+                sync();
             }
         });
     }
 
     static List<String> namesOn(Disk disk) throws IOException {
-        return disk.names().stream().filter(NAMES::contains).sorted().toList();
+        return disk.names().stream()
+                .filter(name -> NAMES.contains(name) || ReceiptLog.NAMES.contains(name))
+                .sorted()
+                .toList();
     }
 
     /** If a data file has come to bear a receipt's name, it gets the name of {@code id} rather than be overwritten. */
     static boolean rescueBlocks(Disk disk, String name, long id) throws IOException {
         try (Disk.File file = disk.open(name)) {
             // A data file's header may be damaged too, so its size is the only sign.
-            boolean holdsBlocks = file.size() > FileFrames.FIRST_AT && soundBytes(file) == null;
+            boolean holdsBlocks = file.size() > FileFrames.FIRST_AT && !ReceiptLog.isIn(file) && soundBytes(file) == null;
             if (holdsBlocks) {
                 disk.rename(name, DataFile.nameOf(id));
                 disk.syncFolder();
@@ -217,7 +217,7 @@ public final class ReceiptFiles {
     /** Gives what each sound file says. Files that are all damaged still say that the disk is not an empty one. */
     private List<Contents> load() throws IOException {
         List<Contents> found = new ArrayList<>();
-        for (String name : namesOn(disk)) {
+        for (String name : namesOn(disk).stream().filter(NAMES::contains).toList()) {
             try (Disk.File file = disk.open(name)) {
                 byte[] bytes = soundBytes(file);
                 if (bytes != null) {
@@ -246,17 +246,18 @@ public final class ReceiptFiles {
         for (String name : NAMES) {
             disk.replace(name, encode(contents));
         }
+        for (String name : ReceiptLog.NAMES) {
+            disk.replace(name, new byte[0]);
+        }
         return Done.DONE;
     }
 
-    private Done store(String name, Contents contents, boolean andSync) throws IOException {
+    private Done store(String name, Contents contents) throws IOException {
         byte[] bytes = encode(contents);
         try (Disk.File file = disk.open(name)) {
             file.write(0, ByteBuffer.wrap(bytes));
             file.truncate(bytes.length);
-            if (andSync) {
-                file.sync();
-            }
+            file.sync();
         }
         return Done.DONE;
     }

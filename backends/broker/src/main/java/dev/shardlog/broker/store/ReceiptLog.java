@@ -1,0 +1,192 @@
+package dev.shardlog.broker.store;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The receipts that are newer than the lists of {@link ReceiptFiles}: one for each block, synced after the block and before
+ * its answer. Within the block's own sync nothing could tell a write that was torn from one that lost a sector later.
+ *
+ * <pre>
+ * 0     4       8       12       16     24   32
+ * | crc | shard | epoch | number | from | to |      again and again
+ * </pre>
+ *
+ * Two files take turns, and each is overwritten from its start. What is left of an earlier turn is still true.
+ */
+final class ReceiptLog {
+    static final List<String> NAMES = List.of("receipts-log-a", "receipts-log-b");
+
+    private static final int RECEIPT_BYTES = 32;
+
+    private record Entry(List<Block> blocks, CompletableFuture<Done> synced) {}
+
+    private final Loop loop;
+    private final Disk disk;
+    private final BlockStore store;
+    private final Worker worker;
+    private final Trigger commit;
+    private final List<Entry> queue = new ArrayList<>();
+    private long turns;
+
+    /** Until the first turn, receipts go after whatever an earlier run has left. */
+    private long position = Long.MAX_VALUE;
+
+    private int turnsDue;
+    private long adds;
+    private boolean busy;
+    private long unusedId;
+
+    ReceiptLog(Loop loop, Disk disk, BlockStore store) {
+        this.loop = loop;
+        this.disk = disk;
+        this.store = store;
+        this.worker = loop.worker("receipt-log");
+        this.commit = new Trigger(loop, Duration.ZERO, this::commit);
+        this.unusedId = loop.random().nextLong();
+    }
+
+    /** Completes once these blocks' receipts are synced, and after every earlier call. */
+    CompletableFuture<Done> add(List<Block> blocks) {
+        Entry entry = new Entry(blocks, new CompletableFuture<>());
+        queue.add(entry);
+        adds++;
+        proceed();
+        return entry.synced();
+    }
+
+    /**
+     * Call it as a list is made, and run the result once that is durable. The receipts from before the last turn are then given
+     * up; and so are the later ones, if there is nothing to remember.
+     */
+    Runnable whenListed(boolean isEmpty) {
+        long listedTurns = turns;
+        long listedAdds = adds;
+        return () -> {
+            if (turns == listedTurns) {
+                turnsDue = isEmpty && adds == listedAdds ? NAMES.size() : 1;
+                proceed();
+            }
+        };
+    }
+
+    private void proceed() {
+        if (!busy && (turnsDue > 0 || !queue.isEmpty())) {
+            commit.request();
+        }
+    }
+
+    private void commit() {
+        List<Entry> batch = List.copyOf(queue);
+        queue.clear();
+        busy = true;
+        long keptBytes = turnsDue > 0 ? position : Long.MAX_VALUE;
+        if (turnsDue > 0) {
+            turnsDue--;
+            turns++;
+            position = 0;
+        }
+        loop.when(
+                write(encode(batch), keptBytes),
+                done -> finish(() -> batch.forEach(entry -> entry.synced().complete(done))),
+                diskFull -> finish(() -> batch.forEach(entry -> entry.synced().completeExceptionally(diskFull))));
+    }
+
+    private void finish(Runnable tell) {
+        tell.run();
+        busy = false;
+        proceed();
+    }
+
+    private CompletableFuture<Done> write(byte[] receipts, long keptBytes) {
+        String name = NAMES.get((int) (turns % NAMES.size()));
+        long from = position;
+        long id = unusedId;
+        return worker.run(() -> ReceiptFiles.rescueBlocks(disk, name, id) ? -1 : store(name, from, receipts, keptBytes))
+                .thenCompose(next -> {
+                    if (next < 0) {
+                        store.adopt(id);
+                        unusedId = loop.random().nextLong();
+                        return write(receipts, keptBytes);
+                    }
+                    position = next;
+                    return Done.now();
+                });
+    }
+
+    /** Returns the position that follows. A file keeps its size while about that much is used, as growing slows a sync. */
+    private long store(String name, long from, byte[] receipts, long keptBytes) throws IOException {
+        try (Disk.File file = disk.open(name)) {
+            if (file.size() / 2 > keptBytes) {
+                file.truncate(keptBytes);
+            }
+            long at = Math.min(from, Math.ceilDiv(file.size(), Disk.SECTOR_BYTES) * Disk.SECTOR_BYTES);
+            if (receipts.length > 0) {
+                file.write(at, ByteBuffer.wrap(receipts));
+                file.sync();
+            }
+            return at + receipts.length;
+        }
+    }
+
+    private static byte[] encode(List<Entry> batch) {
+        ByteBuffer out = ByteBuffer.allocate(
+                RECEIPT_BYTES * batch.stream().mapToInt(entry -> entry.blocks().size()).sum());
+        for (Entry entry : batch) {
+            for (Block block : entry.blocks()) {
+                int at = out.position();
+                SegmentId segment = block.segment();
+                out.putInt(0).putInt(segment.shard()).putInt(segment.epoch()).putInt(segment.number());
+                out.putLong(block.offset()).putLong(block.nextOffset());
+                out.putInt(at, checkOf(out.array(), at));
+            }
+        }
+        return out.array();
+    }
+
+    /** The CRC-32C is inverted, so that a list and a log that have swapped names do not pass for each other. */
+    private static int checkOf(byte[] bytes, int at) {
+        return ~Bytes.crc32c(bytes, at + Bytes.CRC_BYTES, RECEIPT_BYTES - Bytes.CRC_BYTES);
+    }
+
+    /** What the sound receipts say, under whichever of the receipts' names they lie. */
+    static Map<SegmentId, Ranges> load(Disk disk) throws IOException {
+        Map<SegmentId, Ranges> found = new TreeMap<>();
+        for (String name : ReceiptFiles.namesOn(disk)) {
+            try (Disk.File file = disk.open(name)) {
+                for (long page = 0; page < file.size(); page += Disk.SECTOR_BYTES) {
+                    ByteBuffer in = ByteBuffer.allocate(Disk.SECTOR_BYTES);
+                    file.salvage(page, in);
+                    for (int at = 0; at < in.capacity(); at += RECEIPT_BYTES) {
+                        if (in.getInt(at) == checkOf(in.array(), at)) {
+                            in.position(at + Bytes.CRC_BYTES);
+                            SegmentId segment = new SegmentId(in.getInt(), in.getInt(), in.getInt());
+                            found.merge(segment, Ranges.of(in.getLong(), in.getLong()), Ranges::plus);
+                        }
+                    }
+                }
+            }
+        }
+        return found;
+    }
+
+    /** Whether a file begins with a sound receipt, which a data file never does. */
+    static boolean isIn(Disk.File file) throws IOException {
+        byte[] first = new byte[RECEIPT_BYTES];
+        return file.salvage(0, ByteBuffer.wrap(first)) && Bytes.getInt(first, 0) == checkOf(first, 0);
+    }
+}
