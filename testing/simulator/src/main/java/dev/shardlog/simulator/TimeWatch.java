@@ -21,6 +21,9 @@ final class TimeWatch implements Consumer<ClusterState> {
     /** For each shard, when each segment of its chain was first seen. It ended no earlier, and is kept from its end. */
     private final Map<Integer, Map<SegmentId, Long>> linkedMicros = new HashMap<>();
 
+    /** An announced segment may enter the chain long after it has ended, but it ended no earlier than this. */
+    private final Map<SegmentId, Long> announcedMicros = new HashMap<>();
+
     private long version;
 
     TimeWatch(LongSupplier trueMicros) {
@@ -39,6 +42,10 @@ final class TimeWatch implements Consumer<ClusterState> {
         long now = trueMicros.getAsLong();
         Map<SegmentId, Long> trimmed = new HashMap<>(linkedMicros.getOrDefault(shard.number(), Map.of()));
         Map<SegmentId, Long> kept = new HashMap<>();
+        Segment announced = shard.chain().announced();
+        if (announced != null) {
+            announcedMicros.putIfAbsent(announced.id(), now);
+        }
         for (Segment segment : shard.chain().segments()) {
             Segment.End end = segment.end();
             History.check(
@@ -48,9 +55,8 @@ final class TimeWatch implements Consumer<ClusterState> {
                     segment.start());
             // One that ended before the watch began, and so before any fault, has a true date.
             boolean isFirstLook = !linkedMicros.containsKey(shard.number());
-            kept.put(
-                    segment.id(),
-                    trimmed.getOrDefault(segment.id(), end != null && isFirstLook ? end.atMicros() : now));
+            long seen = end == null ? now : isFirstLook ? end.atMicros() : announcedMicros.getOrDefault(segment.id(), now);
+            kept.put(segment.id(), trimmed.getOrDefault(segment.id(), seen));
             trimmed.remove(segment.id());
         }
         History.check(
