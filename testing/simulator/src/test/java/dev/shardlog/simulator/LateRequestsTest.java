@@ -211,7 +211,7 @@ final class LateRequestsTest {
             ask(story.request());
             story.afterwards().run();
             world.runFor(Duration.ofMillis(100));
-            JsonNode before = history();
+            List<JsonNode> before = history();
 
             cluster.node(SLOW).resume();
             Answer late = world.await(send(SLOW, story.request(), headers, delay == Delay.ABANDONED));
@@ -221,8 +221,14 @@ final class LateRequestsTest {
         });
     }
 
-    private JsonNode history() {
-        return ask("GET /_log/history").json().get("history");
+    /** The coordinator may finish an earlier order at any moment. */
+    private List<JsonNode> history() {
+        return ask("GET /_log/history")
+                .json()
+                .get("history")
+                .valueStream()
+                .filter(event -> !event.get("what").asString().equals("finished"))
+                .toList();
     }
 
     private void pause() {
