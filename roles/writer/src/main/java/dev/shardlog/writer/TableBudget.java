@@ -3,12 +3,15 @@ package dev.shardlog.writer;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Keeps the tables of producers and idempotency keys of all a writer's shards within one budget. Nothing is forgotten early
@@ -56,6 +59,10 @@ final class TableBudget {
     private final OwnedShards shards;
     private final long partBytes;
     private Limits limits = ALONE;
+
+    /** How many writers' parts this one has. After an inheritance it falls only as shards leave, since their tables do. */
+    private double shares = 1;
+
     private long producerBytes;
     private long usedBytes;
     private long checkpointRoomBytes;
@@ -72,7 +79,8 @@ final class TableBudget {
                 .toList();
         long running = writers.stream().filter(Member::up).count();
         boolean mayInherit = running > 1 && shards.all().size() < state.shards().size();
-        limits = mayInherit ? AS_AN_HEIR.withSharesOf((double) writers.size() / running) : ALONE;
+        shares = Math.max(sharesAmongOwners(state, writers), Math.min(shares, sharesOwned(state, writers)));
+        limits = mayInherit ? AS_AN_HEIR.withSharesOf(shares) : ALONE;
         long packableBytes = WORK_BYTES;
         producerBytes = 0;
         usedBytes = 0;
@@ -87,6 +95,18 @@ final class TableBudget {
             usedBytes += log == null ? shard.claimedBytes : log.tableBytes();
         }
         checkpointRoomBytes = partBytes / 2;
+    }
+
+    private static double sharesAmongOwners(ClusterState state, List<Member> writers) {
+        Set<String> owners = state.shards().stream().map(Shard::owner).collect(Collectors.toSet());
+        long owning = writers.stream()
+                .filter(writer -> writer.up() && owners.contains(writer.name()))
+                .count();
+        return Math.max(1, (double) writers.size() / Math.max(1, owning));
+    }
+
+    private double sharesOwned(ClusterState state, List<Member> writers) {
+        return (double) shards.all().size() / Math.ceilDiv(Math.max(1, state.shards().size()), Math.max(1, writers.size()));
     }
 
     /** Whether a new entry may be logged. The cluster's own always may, since a deletion waits for them. */

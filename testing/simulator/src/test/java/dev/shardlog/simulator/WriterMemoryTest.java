@@ -65,6 +65,22 @@ class WriterMemoryTest {
     }
 
     @Test
+    void aWriterThatReturnsMakesItsHeirsRefuseNoProducer() {
+        scene.cluster.limitTables(BUDGET_BYTES * 9 / 8);
+        WRITERS.forEach(scene.cluster::reboot);
+        scene.cluster.awaitGreen();
+        scene.cluster.node("writer-3").kill();
+        scene.runMillis(3000);
+        scene.call(0).await();
+
+        scene.cluster.reboot("writer-3");
+        while (scene.cluster.state().shards().stream().filter(shard -> shard.owner().equals("writer-3")).count() < SHARDS / 3) {
+            scene.runMillis(50);
+            assertThat(condition("writer-1").problems()).isEmpty();
+        }
+    }
+
+    @Test
     void idempotencyKeysLeaveThatRoomToo() {
         for (int key = 0; key < 40 * SHARDS; key++) {
             var _ = scene.new Call(ProducerId.claiming(key), 1, key % SHARDS).attempt(Duration.ofSeconds(1));
