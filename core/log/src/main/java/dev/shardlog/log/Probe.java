@@ -1,5 +1,6 @@
 package dev.shardlog.log;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.loglet.Backend;
@@ -18,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 /** Tries a backend as a shard would use it, on a segment that is never linked and so is cleaned up like any orphan. */
 public final class Probe implements Loglet.Listener {
     private static final int PAYLOAD_BYTES = 64;
+
+    /** No chain can have it, so it is dead from the start. */
+    private static final SegmentId DEAD = Chain.copyId(0, -1);
 
     private final CompletableFuture<Done> durable = new CompletableFuture<>();
 
@@ -49,6 +53,15 @@ public final class Probe implements Loglet.Listener {
             });
         });
         return loop.within(limit, "a trial append and read", tried).whenComplete((took, failure) -> appender.close());
+    }
+
+    /** For a writer that has no segment to spare. The servers' refusal of a dead one shows that appends reach them. */
+    public static CompletableFuture<Duration> runDry(Loop loop, Backend backend, Duration limit) {
+        return run(loop, backend, DEAD, limit)
+                .thenApply(took -> Duration.ZERO)
+                .exceptionallyCompose(error -> Failure.of(error).kind() == Failure.Kind.SEALED
+                        ? completedFuture(Duration.ZERO)
+                        : failedFuture(error));
     }
 
     @Override

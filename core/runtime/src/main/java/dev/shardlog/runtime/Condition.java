@@ -58,6 +58,9 @@ public record Condition(
     /** Present while the producers and idempotency keys that a writer remembers leave no memory for more shards. */
     public static final String TABLES_FULL = "producer_tables_full";
 
+    /** Present while a writer's appends fail on every backend that shards may use. */
+    public static final String CANNOT_APPEND = "cannot_append";
+
     /** Present while a node has failed for a while to read its bucket, or has refused it. */
     public static final String BUCKET_UNREADABLE = "bucket_unreadable";
 

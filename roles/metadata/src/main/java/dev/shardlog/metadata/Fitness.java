@@ -44,6 +44,7 @@ final class Fitness {
     private final Heartbeats heartbeats;
     private final Dials dials;
     private final BucketTries buckets;
+    private final AppendTries appends;
     /** A writer that has had a fault gets shards again only after a probation, or they would bounce. */
     private final PeerHealth<String> health;
 
@@ -67,6 +68,7 @@ final class Fitness {
         this.heartbeats = heartbeats;
         this.dials = new Dials(loop, network);
         this.buckets = new BucketTries(loop, network);
+        this.appends = new AppendTries(loop, network);
         this.health = new PeerHealth<>(
                 loop,
                 new PeerHealth.Policy(
@@ -81,13 +83,14 @@ final class Fitness {
             annotated.computeIfPresent(node.name(), (name, said) -> said.with(Map.of(), dialProblems(node)));
         }
         List<Handover.Writer> writers = writers();
-        Handover handover = new Handover(outlook(), timings, writers);
+        Handover handover = new Handover(outlook(), timings, writers, appends);
         for (Handover.Writer writer : writers) {
             List<String> missed = handover.missedBy(writer);
             boolean fit = writer.alert()
                     && !writer.undialable()
                     && !writer.secluded()
                     && writer.trusted()
+                    && !writer.condition().figures().containsKey(Condition.CANNOT_APPEND)
                     && missed.isEmpty();
             List<String> problems = new ArrayList<>();
             missed.forEach(
@@ -143,7 +146,7 @@ final class Fitness {
             }
         }
         List<Handover.Writer> writers = writers();
-        Handover handover = new Handover(outlook(), timings, writers);
+        Handover handover = new Handover(outlook(), timings, writers, appends);
         List<MemberCommand.Assign.Move> moves = handover.moves(this::isStuck);
         Map<String, Long> losses = moves.stream()
                 .collect(Collectors.groupingBy(

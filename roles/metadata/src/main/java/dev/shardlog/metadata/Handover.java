@@ -1,13 +1,15 @@
 package dev.shardlog.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Contact;
 import dev.shardlog.cluster.MemberCommand.Assign.Move;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.TakeoverOutlook;
-import dev.shardlog.cluster.Traffic;
 import dev.shardlog.log.Segment;
+import dev.shardlog.metadata.AppendTries.Outcome;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Timings;
 import java.time.Duration;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Decides which shards leave a writer that runs and cannot write. A shard moves only to a writer that has just shown that it
@@ -31,6 +34,7 @@ import java.util.function.Predicate;
  * <tr><td>reaches no backend to write to, or not one that its takeover needs</td><td>the same</td></tr>
  * <tr><td>has fallen back, because it alone does not reach the shard's target</td><td>{@link Timings#patientSilence}</td></tr>
  * <tr><td>reaches a backend that confirms only the others' writes</td><td>it reports the shard as unwritable</td></tr>
+ * <tr><td>is stuck in its takeover, and cannot append where the heir can</td><td>{@link Timings#patientSilence}</td></tr>
  * <tr><td>is stuck in its takeover, and misses more of its holders than the heir</td><td>{@link Timings#patientSilence}</td></tr>
  * <tr><td>is stuck in its takeover, and has no memory left while the heir has</td><td>the same</td></tr>
  * <tr><td>is leaving, or only the leader can call it</td><td>an heir has a good {@link TakeoverOutlook}</td></tr>
@@ -56,8 +60,10 @@ final class Handover {
     private final Timings timings;
     private final List<Writer> writers;
     private final TakeoverOutlook outlook;
+    private final AppendTries tries;
 
-    Handover(TakeoverOutlook outlook, Timings timings, List<Writer> writers) {
+    Handover(TakeoverOutlook outlook, Timings timings, List<Writer> writers, AppendTries tries) {
+        this.tries = tries;
         this.outlook = outlook;
         this.state = outlook.state();
         this.timings = timings;
@@ -79,6 +85,8 @@ final class Handover {
 
     /** @param isStuck whether a shard's takeover has lasted for long */
     List<Move> moves(Predicate<Shard> isStuck) {
+        Set<String> stuckOwners =
+                state.shards().stream().filter(isStuck).map(Shard::owner).collect(Collectors.toSet());
         Map<String, Writer> troubled = new HashMap<>();
         for (Writer writer : writers) {
             if (writer.undialable()
@@ -87,6 +95,7 @@ final class Handover {
                     || !outlook.hasMemory(writer.name())
                     || !writer.condition().missed().isEmpty()
                     || !missedBy(writer).isEmpty()
+                    || stuckOwners.contains(writer.name())
                     || !writer.condition().unwritable().isEmpty()) {
                 troubled.put(writer.name(), writer);
             }
@@ -147,9 +156,12 @@ final class Handover {
                                 && needed.stream()
                                         .anyMatch(backend -> outreaches(heir, owner, backend, timings.linkSilence())))
                         || outreaches(heir, owner, shard.target(), timings.patientSilence())
-                        || (isUnwritable
-                                && heir.trusted()
-                                && needed.stream().anyMatch(backend -> isWritingTo(heir, backend))));
+                        || (isUnwritable && outlook.isGood(shard, heir.name()) && needed.stream().anyMatch(backend -> canAppend(heir, backend)))
+                        || (isStuck
+                                && outlook.hasMemory(heir.name())
+                                && needed.stream()
+                                        .anyMatch(backend ->
+                                                tried(owner, backend) == Outcome.FAILED && canAppend(heir, backend))));
     }
 
     private boolean reaches(Writer writer, String backend) {
@@ -173,12 +185,15 @@ final class Handover {
     }
 
     /** One needed backend is enough: a stuck owner has tried one that nobody else uses, and a ready writer suspects none. */
-    private boolean isWritingTo(Writer writer, String backend) {
-        Traffic traffic = Traffic.of(writer.condition(), backend);
-        return traffic.writes() > 0
-                && traffic.refused() == 0
+    private boolean canAppend(Writer writer, String backend) {
+        return writer.trusted()
                 && writer.condition().ready()
                 && writer.contact(backend).unbroken().compareTo(timings.settling()) >= 0
-                && writer.condition().unwritable().isEmpty();
+                && writer.condition().unwritable().isEmpty()
+                && tried(writer, backend) == Outcome.PASSED;
+    }
+
+    private Outcome tried(Writer writer, String backend) {
+        return tries.of(requireNonNull(state.members().get(writer.name())), state.backend(backend));
     }
 }

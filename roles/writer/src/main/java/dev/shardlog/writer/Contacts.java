@@ -5,6 +5,7 @@ import dev.shardlog.cluster.Contact;
 import dev.shardlog.cluster.Knocks;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.log.Destination;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -109,14 +110,23 @@ final class Contacts {
     private Stream<String> missedServers() {
         return metadata.state().members().values().stream()
                 .filter(server -> server.up() && !server.backend().isEmpty())
-                .filter(server -> {
-                    Link link = linkTo(server.backend());
-                    Long sinceNs = link.awaitedNs.get(server.name());
-                    return !link.answeredNs.containsKey(server.name())
-                            || (sinceNs != null
-                                    && loop.hasBeenAwake(sinceNs, loop.timings().linkSilence()));
-                })
+                .filter(server -> isSilent(linkTo(server.backend()), server.name()))
                 .map(Member::name);
+    }
+
+    /** Whether so many of these servers do not answer that they confirm nothing. */
+    boolean misses(Destination place) {
+        Link link = linkTo(place.backend());
+        return place.placement().holders().stream()
+                        .filter(holder -> !isSilent(link, holder.name()))
+                        .count()
+                < metadata.state().backend(place.backend()).quorum();
+    }
+
+    private boolean isSilent(Link link, String server) {
+        Long sinceNs = link.awaitedNs.get(server);
+        return !link.answeredNs.containsKey(server)
+                || (sinceNs != null && loop.hasBeenAwake(sinceNs, loop.timings().linkSilence()));
     }
 
     void report(Map<String, Long> figures) {

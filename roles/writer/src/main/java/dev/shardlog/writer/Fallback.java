@@ -1,6 +1,5 @@
 package dev.shardlog.writer;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -114,6 +113,21 @@ final class Fallback {
         return health.suspicions();
     }
 
+    /** Whether the last probe of every backend that shards may use has failed. */
+    boolean hasNowhereToWrite() {
+        return metadata.state().backends().values().stream()
+                .allMatch(spec -> spec.excluded() || standingOf(spec.name()) == Standing.SUSPECT)
+                && !suspects().isEmpty();
+    }
+
+    /** A writer that loses a shard so stays unfit until it has passed a probe. */
+    void gaveUp(OwnedShard shard) {
+        ShardLog log = shard.writableLog();
+        if (log != null && shard.progress.isStranded()) {
+            suspect(log.segment().backend(), "has stopped answering");
+        }
+    }
+
     /** Call once a tick. */
     void watch() {
         suspects().stream().filter(this::isRetired).forEach(health::forget);
@@ -157,6 +171,10 @@ final class Fallback {
     private void judge(String backend, Progress progress, boolean queued) {
         Duration stalled = progress.stalled();
         Duration limit = slowWaitOn(backend);
+        // One limit for the backend that it was on, and one for another that it may have tried.
+        if (stalled.compareTo(limit) >= 0 && progress.unreleased().compareTo(limit.multipliedBy(2)) >= 0) {
+            progress.strand();
+        }
         boolean isLate = progress.oldestWait().compareTo(limit) >= 0;
         boolean isDead = isLate
                 ? stalled.compareTo(limit) >= 0
@@ -208,7 +226,7 @@ final class Fallback {
         });
     }
 
-    /** Appends and reads, and returns how long the append took. A writer with no shard to try it with can only knock. */
+    /** Appends and reads, and returns how long the append took. A writer with no shard to try it with stores nothing, and returns 0. */
     CompletableFuture<Duration> probe(String backend, Duration limit) {
         List<ShardLog> logs = shards.all().stream()
                 .map(OwnedShard::log)
@@ -216,7 +234,7 @@ final class Fallback {
                 .toList();
         if (logs.isEmpty()) {
             return contacts.reaches(backend)
-                    ? completedFuture(Duration.ZERO)
+                    ? Probe.runDry(loop, backends.apply(backend), limit)
                     : failedFuture(Failure.retryable("too few of its servers answer"));
         }
         SegmentId spare = logs.get(loop.random().nextInt(logs.size())).newSegmentId();

@@ -32,11 +32,11 @@ final class Intake {
     private long refusals;
     private long keys;
 
-    Intake(Loop loop, Metadata metadata, OwnedShards shards, WriterTuning tuning) {
+    Intake(Loop loop, Metadata metadata, OwnedShards shards, Contacts contacts, WriterTuning tuning) {
         this.loop = loop;
         this.metadata = metadata;
         this.shards = shards;
-        this.budget = new WriteBudget(shards, tuning.unreleasedBytes());
+        this.budget = new WriteBudget(shards, contacts, tuning.unreleasedBytes());
         this.keyLimit = tuning.keys();
         this.send = new Trigger(loop, Duration.ZERO, this::sendNews);
     }

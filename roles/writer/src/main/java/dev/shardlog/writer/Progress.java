@@ -24,6 +24,7 @@ final class Progress {
     private long stalledSinceNs;
     private long unreleasedSinceNs;
     private long nowNs;
+    private boolean stranded;
 
     Progress(Loop loop) {
         this.loop = loop;
@@ -44,6 +45,7 @@ final class Progress {
         }
         if (log == null || sampled == null || released || (backend.isEmpty() && log.unreleasedBytes() == 0)) {
             unreleasedSinceNs = nowNs;
+            stranded = false;
         }
         boolean isSame = segment != null && segment.equals(sampled);
         if (!isSame) {
@@ -77,6 +79,15 @@ final class Progress {
     Duration oldestWait() {
         return Duration.ofNanos(
                 unconfirmed.isEmpty() ? 0 : nowNs - unconfirmed.getFirst().atNs());
+    }
+
+    /** Notes that the shard waits for no queue, and that a fallback has had its time. It holds until the next release. */
+    void strand() {
+        stranded = true;
+    }
+
+    boolean isStranded() {
+        return stranded;
     }
 
     /** For how long the log has waited and released nothing, on whichever backends. */

@@ -4,6 +4,7 @@ import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Destination;
 import dev.shardlog.log.Segment;
@@ -82,7 +83,24 @@ final class SegmentPolicy {
     /** Where a takeover goes on. A full backend is better than none, since the shard can then let cleanup free it. */
     Optional<Destination> destination(Shard shard) {
         Segment open = shard.chain().open();
-        return bestPlace(shard).or(() -> open == null ? Optional.empty() : reserveOf(open.backend(), shard));
+        return brokersBeingLeft(shard)
+                .or(() -> bestPlace(shard))
+                .or(() -> open == null ? Optional.empty() : reserveOf(open.backend(), shard));
+    }
+
+    /** The writes that have waited for a takeover in mid-switch should not wait for a cold store too. A lead-in follows. */
+    private Optional<Destination> brokersBeingLeft(Shard shard) {
+        if (shard.chain().open() == null) {
+            return Optional.empty();
+        }
+        ClusterState state = metadata.state();
+        BackendSpec last = state.backend(shard.backend());
+        boolean isQuicker = last.servedBy() == Role.BROKER
+                && state.backend(shard.target()).servedBy() != Role.BROKER
+                && !last.excluded()
+                && isTrusted(last.name())
+                && fallback.isWorthTrying(last.name());
+        return isQuicker ? placeOn(last.name(), shard) : Optional.empty();
     }
 
     private Optional<Destination> reserveOf(String backend, Shard shard) {

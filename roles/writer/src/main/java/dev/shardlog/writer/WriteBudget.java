@@ -11,7 +11,8 @@ import java.util.Map;
  * Bounds what a writer's shards hold that is not yet durable, so that stuck shards starve no others. Half of the memory goes to
  * whoever asks first. Then each shard has an even share of three eighths. An entry that is too large for its shard's share
  * borrows from a 32nd that each place has to itself: the servers that shards write to, or the takeovers. Three places of each
- * backend can have loans at once, so one that is stuck takes nothing from the others.
+ * backend can have loans at once, so one that is stuck takes nothing from the others. One whose servers have fallen silent gets no
+ * new loan, and is not among the three.
  */
 final class WriteBudget {
     private static final int LOAN_PARTS = 32;
@@ -19,13 +20,15 @@ final class WriteBudget {
     private static final Destination TAKEOVERS = new Destination("", new Placement(List.of()));
 
     private final OwnedShards shards;
+    private final Contacts contacts;
     private final long limitBytes;
     private final Map<Destination, Long> borrowedBytes = new HashMap<>();
 
     /** At least what the shards hold. Recounting them for every request would cost more than it is worth. */
     private long heldBytesAtMost;
 
-    WriteBudget(OwnedShards shards, long limitBytes) {
+    WriteBudget(OwnedShards shards, Contacts contacts, long limitBytes) {
+        this.contacts = contacts;
         this.shards = shards;
         this.limitBytes = limitBytes;
     }
@@ -62,13 +65,20 @@ final class WriteBudget {
     }
 
     private boolean canLend(Destination place) {
+        if (isSilent(place)) {
+            return false;
+        }
         Long lent = borrowedBytes.get(place);
         return lent != null
                 ? lent < limitBytes / LOAN_PARTS
                 : borrowedBytes.keySet().stream()
-                                .filter(other -> other.backend().equals(place.backend()))
+                                .filter(other -> other.backend().equals(place.backend()) && !isSilent(other))
                                 .count()
                         < PLACES_WITH_LOANS;
+    }
+
+    private boolean isSilent(Destination place) {
+        return !place.equals(TAKEOVERS) && contacts.misses(place);
     }
 
     private long shareBytes() {

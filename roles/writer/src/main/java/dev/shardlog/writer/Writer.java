@@ -86,7 +86,7 @@ public final class Writer {
         this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);
-        this.intake = new Intake(loop, metadata, shards, tuning);
+        this.intake = new Intake(loop, metadata, shards, contacts, tuning);
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
         this.sightings = new Sightings(loop, network, shards);
@@ -125,6 +125,7 @@ public final class Writer {
                 if (log != null) {
                     sightings.gaveUp(owned.number, log.tail());
                 }
+                fallback.gaveUp(owned);
                 shards.remove(owned);
                 tables.release(owned);
                 cache.forget(owned.number);
@@ -210,10 +211,13 @@ public final class Writer {
         figures.put("overloaded_entries", intake.refusals());
         figures.put("idempotency_keys", intake.keys());
         figures.put("fallbacks", fallback.fallbacks());
+        if (fallback.hasNowhereToWrite()) {
+            figures.put(Condition.CANNOT_APPEND, 1L);
+        }
         contacts.report(figures);
         List<Integer> silent = new ArrayList<>();
         for (OwnedShard shard : shards.all()) {
-            if (shard.progress.unreleased().compareTo(loop.timings().unwritable()) >= 0) {
+            if (shard.progress.isStranded() || shard.progress.unreleased().compareTo(loop.timings().unwritable()) >= 0) {
                 silent.add(shard.number);
             }
         }

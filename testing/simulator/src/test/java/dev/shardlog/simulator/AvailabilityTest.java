@@ -6,18 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Detour;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard takes writes whenever some writer could, and on three brokers whenever the cluster is green. */
@@ -107,21 +109,64 @@ final class AvailabilityTest {
     }
 
     @Test
-    @KnownBug(id = "hang-13", failsWith = "the longest wait")
     void aWriterWhoseAppendsAloneAreLostLosesItsShardsInTime() {
         Scene scene = withTwoWriters(2, BROKERS);
         SteadyWrites writes = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(100));
         scene.runMillis(1000);
         String owner = scene.owner(0);
-        scene.world
-                .wires()
-                .drop(scene.between(owner, "broker", false)
-                        .or(scene.between(owner, "object-log", false))
-                        .and(message -> !(message.request() instanceof MetadataProtocol.Knock)));
+        loseAllButKnocks(scene, owner);
         scene.runMillis(10_000);
 
         assertThat(scene.owner(0)).isNotEqualTo(owner);
         assertThat(writes.longestWait(List.of(0))).as("the longest wait").isLessThan(Duration.ofSeconds(2));
+    }
+
+    private static Wires.Rule loseAllButKnocks(Scene scene, String writer) {
+        return scene.world
+                .wires()
+                .drop(scene.between(writer, "broker", false)
+                        .or(scene.between(writer, "object-log", false))
+                        .and(message -> !(message.request() instanceof MetadataProtocol.Knock)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, brokers, false", "2, brokers, true", "2, objects, false", "2, objects, true", "1, brokers, true"})
+    void soItDoesToAnIdleHeirAndGetsNoneBackUntilItWorks(int shards, String backend, boolean mustStay) {
+        Scene scene = withTwoWriters(shards, backend);
+        scene.world.await(
+                scene.clients.commit(new OrderCommand.Exclude(backend.equals(BROKERS) ? OBJECTS : BROKERS, mustStay)));
+        String owner = scene.owner(0);
+        Wires.Rule lost = loseAllButKnocks(scene, owner);
+
+        scene.world.await(scene.call(0).attempt(Duration.ofMillis(1800)));
+        scene.runMillis(20_000);
+        assertThat(scene.cluster.state().shards()).noneMatch(shard -> shard.owner().equals(owner));
+        lost.lift();
+        assertThat(scene.verify()).isPositive();
+    }
+
+    @Test
+    void aTakeoverLeavesSuchAWriterToo() {
+        Scene scene = withTwoWriters(2, BROKERS);
+        String owner = scene.owner(0);
+        loseAllButKnocks(scene, owner);
+        scene.cluster.reboot(owner);
+
+        assertEveryShardWrites(scene, "shards leave a writer whose seals are lost");
+    }
+
+    @Test
+    void noShardMovesToAnIdleWriterAroundAnOutageOfTheBucket() {
+        Scene scene = withTwoWriters(2, OBJECTS);
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
+        List<Integer> epochs = epochs(scene);
+        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> call.verb() == SimBucket.Verb.PUT);
+        CompletableFuture<Ack> write = scene.call(0).send();
+        scene.runMillis(8000);
+        outage.lift();
+        scene.world.await(write);
+
+        assertThat(epochs(scene)).isEqualTo(epochs);
     }
 
     @Test

@@ -125,6 +125,18 @@ class StallTest {
         assertThat(day.owners()).contains("writer-1");
     }
 
+    @Test
+    void itsHeirsBeginOnTheBrokersWhileTheStoreIsCold() {
+        Day day = new Day(BROKERS, 1);
+        day.scene.order(OBJECTS);
+        day.scene.runMillis(100);
+        day.cut(List.of("writer-1"), day.cluster.names(Role.BROKER, Role.OBJECT_LOG), false);
+        SimBucket.Speed usual = SimBucket.Speed.S3;
+        day.cluster.bucket().setSpeed(new SimBucket.Speed(new Latency(600, 601), usual.get(), usual.list(), 10));
+
+        assertThat(day.longestWaitFor(ofSeconds(2))).isLessThan(SECOND);
+    }
+
     @ParameterizedTest
     @MethodSource("days")
     void aWriterThatNobodyCanCallLosesItsShards(String start, int seed) {
@@ -173,7 +185,7 @@ class StallTest {
                 .drop(message -> message.from().equals("writer-1")
                         && servers.contains(message.to())
                         && !(message.request() instanceof MetadataProtocol.Knock));
-        assertThat(day.longestWaitFor(ofSeconds(6))).isLessThan(ofSeconds(4));
+        assertThat(day.longestWaitFor(ofSeconds(6))).isLessThan(ofSeconds(2));
         assertThat(day.owners()).doesNotContain("writer-1");
         day.recover(large::lift);
     }

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,25 +46,28 @@ class StuckShardsTest {
         assertThat(large).as("a large one").isCompleted();
     }
 
-    /** Without the metadata, they cannot leave the dead service. */
-    @Test
-    void norDoThoseOnOneDeadServiceOfTheSameBackend() {
-        Scene scene = new Scene(1, new SimCluster.Shape(16, 1, 1, 1, 3, 2, 0, Duration.ofDays(1)), OBJECTS);
+    /** Without the metadata, they cannot leave the dead services. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void norDoThoseOnDeadServicesOfTheSameBackend(int dead) {
+        Scene scene = new Scene(1, new SimCluster.Shape(16, 1, 1, 1, 3, dead + 1, 0, Duration.ofDays(1)), OBJECTS);
         scene.runMillis(6000);
-        Map<Boolean, List<Integer>> onFirst = scene.clients.allShards().stream()
+        Map<Boolean, List<Integer>> onDead = scene.clients.allShards().stream()
                 .collect(Collectors.partitioningBy(
-                        shard -> scene.open(shard).placement().names("object-log-1")));
-        onFirst.values().forEach(shards -> assertThat(shards).hasSizeGreaterThan(1));
+                        shard -> !scene.open(shard).placement().names("object-log-" + (dead + 1))));
+        onDead.values().forEach(shards -> assertThat(shards).hasSizeGreaterThan(1));
         scene.clients.allShards().forEach(shard -> scene.call(shard).await());
         scene.cluster.node("metadata-1").kill();
-        scene.cluster.node("object-log-1").kill();
-        var refused = onFirst.get(true).stream()
+        IntStream.rangeClosed(1, dead).forEach(service -> scene.cluster.node("object-log-" + service).kill());
+        var refused = onDead.get(true).stream()
                 .map(shard -> writeLarge(scene, shard))
                 .toList();
         scene.runMillis(3000);
         assertThat(refused).allMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(scene.cluster.condition("writer-1").figures().get("unreleased_bytes"))
+                .isLessThan((Math.min(dead, 3) + 2L) * LARGE_BYTES);
 
-        var large = writeLarge(scene, onFirst.get(false).getFirst());
+        var large = writeLarge(scene, onDead.get(false).getFirst());
         scene.runMillis(3000);
         assertThat(large).as("a large write to a healthy shard").isCompleted();
     }
