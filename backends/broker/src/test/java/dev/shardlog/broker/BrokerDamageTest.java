@@ -113,7 +113,8 @@ class BrokerDamageTest {
             trial.brokers.losePowerAndRestart();
             trial.runMillis(3000);
 
-            assertThatThrownBy(() -> trial.world.await(trial.loglet("S", SEGMENT).findTail()))
+            assertThatThrownBy(
+                            () -> trial.world.await(trial.loglet("S", SEGMENT).findTail()))
                     .hasMessageContaining("A had it");
         }
     }

@@ -156,7 +156,9 @@ final class Handover {
                                 && needed.stream()
                                         .anyMatch(backend -> outreaches(heir, owner, backend, timings.linkSilence())))
                         || outreaches(heir, owner, shard.target(), timings.patientSilence())
-                        || (isUnwritable && outlook.isGood(shard, heir.name()) && needed.stream().anyMatch(backend -> canAppend(heir, backend)))
+                        || (isUnwritable
+                                && outlook.isGood(shard, heir.name())
+                                && needed.stream().anyMatch(backend -> canAppend(heir, backend)))
                         || (isStuck
                                 && outlook.hasMemory(heir.name())
                                 && needed.stream()

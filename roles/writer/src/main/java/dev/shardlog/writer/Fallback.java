@@ -116,7 +116,7 @@ final class Fallback {
     /** Whether the last probe of every backend that shards may use has failed. */
     boolean hasNowhereToWrite() {
         return metadata.state().backends().values().stream()
-                .allMatch(spec -> spec.excluded() || standingOf(spec.name()) == Standing.SUSPECT)
+                        .allMatch(spec -> spec.excluded() || standingOf(spec.name()) == Standing.SUSPECT)
                 && !suspects().isEmpty();
     }
 

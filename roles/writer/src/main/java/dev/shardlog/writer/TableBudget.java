@@ -106,7 +106,8 @@ final class TableBudget {
     }
 
     private double sharesOwned(ClusterState state, List<Member> writers) {
-        return (double) shards.all().size() / Math.ceilDiv(Math.max(1, state.shards().size()), Math.max(1, writers.size()));
+        return (double) shards.all().size()
+                / Math.ceilDiv(Math.max(1, state.shards().size()), Math.max(1, writers.size()));
     }
 
     /** Whether a new entry may be logged. The cluster's own always may, since a deletion waits for them. */

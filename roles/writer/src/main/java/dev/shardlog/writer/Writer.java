@@ -217,7 +217,8 @@ public final class Writer {
         contacts.report(figures);
         List<Integer> silent = new ArrayList<>();
         for (OwnedShard shard : shards.all()) {
-            if (shard.progress.isStranded() || shard.progress.unreleased().compareTo(loop.timings().unwritable()) >= 0) {
+            if (shard.progress.isStranded()
+                    || shard.progress.unreleased().compareTo(loop.timings().unwritable()) >= 0) {
                 silent.add(shard.number);
             }
         }

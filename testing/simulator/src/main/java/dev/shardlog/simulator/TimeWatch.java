@@ -55,7 +55,8 @@ final class TimeWatch implements Consumer<ClusterState> {
                     segment.start());
             // One that ended before the watch began, and so before any fault, has a true date.
             boolean isFirstLook = !linkedMicros.containsKey(shard.number());
-            long seen = end == null ? now : isFirstLook ? end.atMicros() : announcedMicros.getOrDefault(segment.id(), now);
+            long seen =
+                    end == null ? now : isFirstLook ? end.atMicros() : announcedMicros.getOrDefault(segment.id(), now);
             kept.put(segment.id(), trimmed.getOrDefault(segment.id(), seen));
             trimmed.remove(segment.id());
         }

@@ -140,7 +140,8 @@ final class AvailabilityTest {
 
         scene.world.await(scene.call(0).attempt(Duration.ofMillis(1800)));
         scene.runMillis(20_000);
-        assertThat(scene.cluster.state().shards()).noneMatch(shard -> shard.owner().equals(owner));
+        assertThat(scene.cluster.state().shards())
+                .noneMatch(shard -> shard.owner().equals(owner));
         lost.lift();
         assertThat(scene.verify()).isPositive();
     }

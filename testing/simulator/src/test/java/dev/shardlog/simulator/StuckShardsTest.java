@@ -58,10 +58,10 @@ class StuckShardsTest {
         onDead.values().forEach(shards -> assertThat(shards).hasSizeGreaterThan(1));
         scene.clients.allShards().forEach(shard -> scene.call(shard).await());
         scene.cluster.node("metadata-1").kill();
-        IntStream.rangeClosed(1, dead).forEach(service -> scene.cluster.node("object-log-" + service).kill());
-        var refused = onDead.get(true).stream()
-                .map(shard -> writeLarge(scene, shard))
-                .toList();
+        IntStream.rangeClosed(1, dead)
+                .forEach(service -> scene.cluster.node("object-log-" + service).kill());
+        var refused =
+                onDead.get(true).stream().map(shard -> writeLarge(scene, shard)).toList();
         scene.runMillis(3000);
         assertThat(refused).allMatch(CompletableFuture::isCompletedExceptionally);
         assertThat(scene.cluster.condition("writer-1").figures().get("unreleased_bytes"))

@@ -74,7 +74,10 @@ class WriterMemoryTest {
         scene.call(0).await();
 
         scene.cluster.reboot("writer-3");
-        while (scene.cluster.state().shards().stream().filter(shard -> shard.owner().equals("writer-3")).count() < SHARDS / 3) {
+        while (scene.cluster.state().shards().stream()
+                        .filter(shard -> shard.owner().equals("writer-3"))
+                        .count()
+                < SHARDS / 3) {
             scene.runMillis(50);
             assertThat(condition("writer-1").problems()).isEmpty();
         }

@@ -192,7 +192,8 @@ public final class ReceiptFiles {
     static boolean rescueBlocks(Disk disk, String name, long id) throws IOException {
         try (Disk.File file = disk.open(name)) {
             // A data file's header may be damaged too, so its size is the only sign.
-            boolean holdsBlocks = file.size() > FileFrames.FIRST_AT && !ReceiptLog.isIn(file) && soundBytes(file) == null;
+            boolean holdsBlocks =
+                    file.size() > FileFrames.FIRST_AT && !ReceiptLog.isIn(file) && soundBytes(file) == null;
             if (holdsBlocks) {
                 disk.rename(name, DataFile.nameOf(id));
                 disk.syncFolder();

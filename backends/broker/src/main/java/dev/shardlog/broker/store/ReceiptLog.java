@@ -144,8 +144,8 @@ final class ReceiptLog {
     }
 
     private static byte[] encode(List<Entry> batch) {
-        ByteBuffer out = ByteBuffer.allocate(
-                RECEIPT_BYTES * batch.stream().mapToInt(entry -> entry.blocks().size()).sum());
+        ByteBuffer out = ByteBuffer.allocate(RECEIPT_BYTES
+                * batch.stream().mapToInt(entry -> entry.blocks().size()).sum());
         for (Entry entry : batch) {
             for (Block block : entry.blocks()) {
                 int at = out.position();
