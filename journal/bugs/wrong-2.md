@@ -15,8 +15,12 @@ A `rollback` that met the guard's own would have taken the next order. The conso
 **A wrong guess.** Taking origins only from unfinished plans looked enough. But a plain order is unfinished until the coordinator says otherwise, which can be after the
 command has printed "Done", and the rollback of a finished order that was repeated would have moved nothing.
 
+**Plans that 0.3.0 stored** kept their inherited origins, so a rollback after the upgrade still undid the earlier order. A shard that is in none of a plan's waves was on the target already, and now stays there.
+Such a plan with no waves at all is a repeat or a subset of an earlier order, and nothing stored tells which, so its rollback is refused and points to `switch`. Reading the history's sentences would have told most cases apart, and guessed the rest.
+An old plan that hurried an unfinished one leaves that one's canary on the target. The tests are `PlansTest.aPlanOfAnEarlierRelease…`; they build the old form by hand.
+
 **Tests.** The last three of the cluster's `PlansTest`, `PlanTest.resumingReleasesNoWaveWhileTheCanaryHasFallenBack`, the gateway's `PlansTest.theRepeatOfAPausedOrderFindsItsPlanAndSoDoesItsDryRun`, and `SteerCommandTest`.
 
-**Cost.** A plan has one more flag, which old data reads as false. Logs of 0.2.0 replay by the old rule for origins.
+**Cost.** A plan has two more flags, which old data reads as false. Logs of 0.2.0 replay by the old rule for origins.
 
-**Left.** If another order has sent one of its shards to a third place, or back, the same command is a new order, with a new canary. A plan that 0.3.0 stored keeps the origins that it was given. `--dry-run` shows them only for new orders; `GET /_log/switch` has them as `from`.
+**Left.** If another order has sent one of its shards to a third place, or back, the same command is a new order, with a new canary.

@@ -1,9 +1,12 @@
 package dev.shardlog.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -15,13 +18,14 @@ import java.util.TreeSet;
  * </pre>
  *
  * @param order the version of the order
- * @param origins where a rollback sends each of the order's shards
+ * @param origins where each of the order's shards came from; see {@link #wayBack}
  * @param waves the shards that had to move, in the groups in which they do
  * @param released how many waves may move
  * @param step counts its changes, so that a command made for an earlier one does nothing
  * @param undoneBy the version of the order that rolled it back; 0 until then
  * @param reason why it paused or rolled back by itself; otherwise empty
  * @param holdLifted whether it was resumed from its hold while its first wave had fallen back
+ * @param ownOrigins false if a release before 0.4.0 made the origins, which it took from any earlier order with the same target
  */
 public record Plan(
         long order,
@@ -34,7 +38,8 @@ public record Plan(
         long step,
         long undoneBy,
         String reason,
-        boolean holdLifted) {
+        boolean holdLifted,
+        boolean ownOrigins) {
     public enum Phase {
         RUNNING,
         PAUSED,
@@ -57,6 +62,22 @@ public record Plan(
                 .map(state::shard)
                 .filter(shard -> shard.order() == latest)
                 .toList();
+    }
+
+    /** Where a rollback sends each of its shards. One that was in no wave was on the target already. */
+    public NavigableMap<Integer, String> wayBack() {
+        if (ownOrigins || phase == Phase.ROLLED_BACK || waves.isEmpty()) {
+            return origins;
+        }
+        NavigableMap<Integer, String> found = new TreeMap<>();
+        origins.keySet().forEach(number -> found.put(number, to));
+        waves.forEach(wave -> wave.forEach(number -> found.put(number, requireNonNull(origins.get(number)))));
+        return found;
+    }
+
+    /** Whether it moved nothing, and has origins that may be those of an order which it did not repeat. */
+    boolean isInDoubt() {
+        return !ownOrigins && waves.isEmpty() && !origins.values().stream().allMatch(to::equals);
     }
 
     /** The shards that must stay where they are for now. */
@@ -90,15 +111,27 @@ public record Plan(
     }
 
     Plan withoutHold() {
-        return new Plan(order, to, pacing, origins, waves, released, phase, step, undoneBy, reason, true);
+        return new Plan(order, to, pacing, origins, waves, released, phase, step, undoneBy, reason, true, ownOrigins);
     }
 
     Plan next(int nowReleased, Phase now, String why) {
-        return new Plan(order, to, pacing, origins, waves, nowReleased, now, step + 1, undoneBy, why, holdLifted);
+        return new Plan(
+                order, to, pacing, origins, waves, nowReleased, now, step + 1, undoneBy, why, holdLifted, ownOrigins);
     }
 
-    Plan undone(long byOrder, String why) {
+    Plan undone(long byOrder, NavigableMap<Integer, String> sentTo, String why) {
         return new Plan(
-                order, to, pacing, origins, waves, released, Phase.ROLLED_BACK, step + 1, byOrder, why, holdLifted);
+                order,
+                to,
+                pacing,
+                sentTo,
+                waves,
+                released,
+                Phase.ROLLED_BACK,
+                step + 1,
+                byOrder,
+                why,
+                holdLifted,
+                ownOrigins);
     }
 }

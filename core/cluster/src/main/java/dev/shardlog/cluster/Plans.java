@@ -34,12 +34,14 @@ final class Plans {
         NavigableMap<Integer, String> origins = new TreeMap<>();
         // Only a repeat, which must not make a rollback forget where its shards came from, looks back past an earlier
         // order.
-        Map<Long, Plan> repeated = before.plans().stream()
+        List<Plan> repeated = before.plans().stream()
                 .filter(plan -> draft.replaysOldLog()
                         ? plan.to().equals(to)
                         : plan.moves(numbers, to) && (plan.isActive() || repeatsFinished))
-                .collect(toMap(Plan::order, plan -> plan));
-        numbers.forEach(number -> origins.put(number, originOf(before.shard(number), repeated)));
+                .toList();
+        Map<Long, Map<Integer, String>> inherited =
+                repeated.stream().collect(toMap(Plan::order, plan -> wayBack(draft, plan)));
+        numbers.forEach(number -> origins.put(number, originOf(before.shard(number), inherited)));
         List<Plan> plans = new ArrayList<>();
         for (Plan plan : before.plans()) {
             if (plan.isActive()
@@ -52,7 +54,9 @@ final class Plans {
             throw Failure.conflict(plans.size() + " switches are unfinished, which is the limit");
         }
         Plan.Phase phase = repeatsFinished ? Plan.Phase.DONE : Plan.Phase.RUNNING;
-        plans.add(new Plan(order, to, pacing, origins, waves, Math.min(1, waves.size()), phase, 0, 0, "", false));
+        boolean ownOrigins = !draft.replaysOldLog() && repeated.stream().noneMatch(Plan::isInDoubt);
+        plans.add(new Plan(
+                order, to, pacing, origins, waves, Math.min(1, waves.size()), phase, 0, 0, "", false, ownOrigins));
         draft.plans = List.copyOf(plans);
         numbers.forEach(number -> draft.changeShard(number, shard -> shard.ordered(to, order)));
         draft.note(
@@ -79,11 +83,13 @@ final class Plans {
                                         number -> state.shard(number).desired().equals(to)));
     }
 
-    private static String originOf(Shard shard, Map<Long, Plan> repeated) {
-        Plan earlier = repeated.get(shard.order());
-        return earlier == null
-                ? shard.target()
-                : requireNonNull(earlier.origins().get(shard.number()));
+    private static String originOf(Shard shard, Map<Long, Map<Integer, String>> inherited) {
+        Map<Integer, String> earlier = inherited.get(shard.order());
+        return earlier == null ? shard.target() : requireNonNull(earlier.get(shard.number()));
+    }
+
+    private static NavigableMap<Integer, String> wayBack(Draft draft, Plan plan) {
+        return draft.replaysOldLog() ? plan.origins() : plan.wayBack();
     }
 
     static void steer(Draft draft, OrderCommand.Steer command) {
@@ -145,17 +151,24 @@ final class Plans {
 
     /** It counts as an order, which a delayed one cannot undo. It clears its shards itself, so it needs no coordinator. */
     private static Plan rollBack(Draft draft, Plan plan, String reason) {
+        NavigableMap<Integer, String> wayBack = wayBack(draft, plan);
+        if (plan.isInDoubt() && !draft.replaysOldLog()) {
+            throw Failure.conflict("order " + plan.order() + " found its shards on '" + plan.to()
+                    + "', and an earlier release did not record whether it repeated the order that moved them;"
+                    + " use 'switch' to send them back");
+        }
         long order = draft.order.version() + 1;
         draft.order = new ClusterState.Order(order);
         for (Shard shard : plan.shards(draft.before)) {
-            String origin = requireNonNull(plan.origins().get(shard.number()));
+            String origin = requireNonNull(wayBack.get(shard.number()));
             if (!draft.replaysOldLog() && !origin.equals(shard.target()) && isDismantled(draft.before, origin)) {
                 throw Failure.conflict("backend '" + origin + "' has lost its servers; add some, or switch to another");
             }
             draft.changeShard(
                     shard.number(), same -> same.ordered(origin, order).cleared());
         }
-        return noted(draft, plan.undone(order, reason), "rolled back" + (reason.isEmpty() ? "" : ": " + reason));
+        return noted(
+                draft, plan.undone(order, wayBack, reason), "rolled back" + (reason.isEmpty() ? "" : ": " + reason));
     }
 
     /** Whether removals have left it too few servers to take a write. Those that are down count, since they may return. */

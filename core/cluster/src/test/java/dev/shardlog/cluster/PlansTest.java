@@ -8,10 +8,13 @@ import dev.shardlog.cluster.OrderCommand.Steer;
 import dev.shardlog.cluster.OrderCommand.Steer.Turn;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlansTest {
     private static final Pacing ONE_BY_ONE = new Pacing(0, 1, false, 0, 0, null);
@@ -138,5 +141,51 @@ class PlansTest {
         order("b", Pacing.AT_ONCE, 3);
         assertThat(new OrderCommand.Switch(2, "b", List.of(0, 1, 2, 3), ONE_BY_ONE).underWay(state))
                 .isEqualTo(state.plan(1));
+    }
+
+    /** Gives the latest plan the form in which 0.3.0 stored it, with every origin taken from the first order. */
+    private void asStoredByAnEarlierRelease() {
+        Plan plan = state.plans().getLast();
+        NavigableMap<Integer, String> inherited = new TreeMap<>(plan.origins());
+        inherited.replaceAll((shard, origin) -> "a");
+        Draft draft = new Draft(state, false);
+        draft.plans = List.of(new Plan(
+                plan.order(),
+                plan.to(),
+                plan.pacing(),
+                inherited,
+                plan.waves(),
+                plan.released(),
+                plan.phase(),
+                plan.step(),
+                0,
+                "",
+                false,
+                false));
+        state = draft.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPlanOfAnEarlierReleaseUndoesOnlyWhatItHasMoved(boolean isRepeated) {
+        order("b", Pacing.AT_ONCE, 0, 1);
+        steer(1, Turn.ADVANCE);
+        order("b", ONE_BY_ONE, 0, 1, 2, 3);
+        asStoredByAnEarlierRelease();
+        if (isRepeated) {
+            order("b", Pacing.AT_ONCE, 0, 1, 2, 3);
+        }
+        steer(state.order().version(), Turn.ROLL_BACK);
+        assertThat(targets()).isEqualTo("bbaa");
+        assertThat(state.plans().getLast().wayBack().values()).containsExactly("b", "b", "a", "a");
+    }
+
+    @Test
+    void aPlanOfAnEarlierReleaseThatMovedNothingIsNotRolledBack() {
+        order("b", Pacing.AT_ONCE, 0, 1, 2, 3);
+        steer(1, Turn.ADVANCE);
+        order("b", Pacing.AT_ONCE, 0, 1);
+        asStoredByAnEarlierRelease();
+        assertThatThrownBy(() -> steer(2, Turn.ROLL_BACK)).hasMessageContaining("use 'switch'");
     }
 }

@@ -101,7 +101,7 @@ public final class PlanEndpoints {
 
     static PlanView view(ClusterState state, Plan plan) {
         Map<String, List<Integer>> origins = new TreeMap<>();
-        plan.origins()
+        plan.wayBack()
                 .forEach((shard, origin) -> origins.computeIfAbsent(origin, first -> new ArrayList<>())
                         .add(shard));
         Map<String, String> from = new TreeMap<>();
