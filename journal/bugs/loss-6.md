@@ -1,6 +1,6 @@
 # loss-6: the metadata took an older state for the present
 
-**Found by** the operator, leads, log and stress testers (models), on real processes.
+**Open in part:** see "Left". **Found by** the operator, leads, log and stress testers (models), on real processes.
 
 **How it showed.** Going from five members to three, or replacing one of three, beside one empty or old disk, lost half the acknowledged writes and gave their positions again.
 So did a lone member's old disk, and `declare-lost` of a member that was running.
@@ -15,8 +15,8 @@ Where the members have no margin it must be told: by half of the nodes if it is 
 **The first fix was broken by a new tester.** A lone member's host came back first, with an old disk. The nodes on that same disk made up half of the witnesses, and the brokers that came later were ignored.
 Only nodes on other hosts now count toward the half. A lone member also goes on listening, and returns to its gate if a node has seen a later version, or another checksum under one of its last 1,024.
 
-**So was the second, by reading.** One host that had been down for as long as the disk was old could hold half of the nodes. Those that vouch must now stand on two hosts, if two were up
-(`GateTest.oneHostThatMayHaveBeenDownDoesNotVouchForALoneMembersDisk`). So a lone member with two other hosts waits for both. Two such hosts of many can still vouch: only waiting for every node would end that, and one dead node would then keep the store down.
+**So was the second, by reading.** One host that had been down for as long as the disk was old could hold half of the nodes. Asking for two hosts left the same gap with two such hosts.
+A lone member now waits for every node that was up on another host, so one sound witness there is enough (`OldMetadataTest.nodesThatStoppedWhenALoneMembersDiskWasCopiedDoNotVouchForIt`). A node that will not return can be declared lost at the gate.
 
 **A tester's lead.** Writers, coordinators and object-log services may run on a new disk each time, and then vouched with nothing. They no longer count when they have seen nothing (`GateTest.nodesThatKeepNothingOnDiskDoNotVouchWithNothing`).
 An empty broker, indexer or store still does: that is a second bad disk, and is also how each looks after the upgrade. Two tests' set-ups needed one more witness.
@@ -27,10 +27,12 @@ An empty broker, indexer or store still does: that is a second bad disk, and is 
 A separate message for the testimony shifted the simulator's random streams; it now rides on heartbeats and polls.
 
 **Tests.** `OldMetadataTest`; `GateTest.aMemberThatRunsCannotBeDeclaredLost`, `aMemberThatWasDeclaredLostCountsAgainOnceItAnswers`, `nodesOnALoneMembersOwnHostDoNotVouchForItsDisk` and `aNodeRemembersItsVersionThroughAPowerLossButNotPastDamage`.
-All but the last failed with the guards taken out. Three tests that start a lone member with no nodes now have a stand-in testify. The random simulator does not change members.
+All but the last failed with the guards taken out. Three tests that start a lone member with no nodes now have a stand-in testify. The random simulator [changes members](../readings/moves.md) too.
 
-**Cost.** A lone member waits until half of the other nodes run. A change of members waits for a node that stopped with them, until it starts or a dropped member is declared lost. Going on with lost commands now takes
+**Cost.** A lone member waits until half of the other nodes run, and for any node on another host that stopped with it, until that starts or is declared lost. A change of members waits for a node that stopped with them, until it starts or a dropped member is declared lost. Going on with lost commands now takes
 deleting each node's `seen-version`. Each node syncs that file once a second while the metadata changes, or up to 20 times under a lone member; the effect on speed was not measured.
 
-**Left.** The file lags by that gap, so a disk that is older by less, with every node killed within it, passes. A witness that comes late stops a lone member,
+**Left.** On one machine half of the nodes still vouch, although they may have stopped when the disk was copied; the others get only 1 s to speak. The member cannot tell that from a restart beside dead nodes, so the only fix is to wait for each,
+and every local cluster would then stay down for one dead process. `GateTest.nodesOfItsOwnHostThatStoppedLongAgoDoNotVouchForALoneMembersDisk` is expected to fail.
+The file lags by that gap, so a disk that is older by less, with every node killed within it, passes. A witness that comes late stops a lone member,
 but cannot take back what was answered meanwhile. Three or five members ask no more once they have passed their gates. A backup of the whole cluster cannot be told from the present.

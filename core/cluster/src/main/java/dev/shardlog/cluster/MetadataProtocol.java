@@ -146,4 +146,8 @@ public final class MetadataProtocol {
     /** Tells a member that waits at its gate to go on without what {@code member} held. */
     @WireName("metadata.declare-member-lost")
     public record DeclareMemberLost(Address member) implements Request<Done> {}
+
+    /** Tells a member that waits at its gate to go on without a node's {@link Testimony}. The answer is whether it does. */
+    @WireName("metadata.declare-witness-lost")
+    public record DeclareWitnessLost(String node) implements Request<Boolean> {}
 }

@@ -52,7 +52,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The second way needs a sound copy of every command among the answers, although any one disk may be bad. A lone member has no
  * such margin, nor has a list that leaves too many out. They ask many {@link Witnesses} whether anything is missing. The others
- * wait for one, in case two disks are old: a store is of no use before some node runs.
+ * wait for one, and a moment for all that run, in case two disks are old: a store is of no use before some node runs.
  */
 final class Gate {
     private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
@@ -100,6 +100,7 @@ final class Gate {
     private final Set<Address> lost = new HashSet<>();
     private final CompletableFuture<Image> passed = new CompletableFuture<>();
     private final GrowingTimeout handOverTimeout;
+    private final long openedNs;
 
     private final Witnesses witnesses;
     /** The stored image, or a better one that has been copied without a barrier. */
@@ -128,6 +129,7 @@ final class Gate {
         this.self = self;
         this.members = members;
         this.handOverTimeout = new GrowingTimeout(loop, loop.timings().dial(), LONGEST_HANDOVER);
+        this.openedNs = loop.awakeNs();
         this.source = self;
         this.stored = disk.image();
         boolean forgetful = disk.damaged() || stored.tip().index() == 0;
@@ -194,6 +196,11 @@ final class Gate {
         if (lost.add(member)) {
             LOG.warn("The metadata member {} goes on without what {} held, as an operator ordered", self, member);
         }
+    }
+
+    /** Returns whether it now goes on without that node's word. */
+    boolean declareLost(String node) {
+        return need() != Need.ANY_NODE && witnesses.declareLost(node, heldState);
     }
 
     String waitingFor() {
@@ -295,13 +302,22 @@ final class Gate {
             return objection;
         }
         List<Address> leftOut = leftOutBeyondMargin();
-        Need need = !leftOut.isEmpty() ? Need.EVERY_RUNNING_NODE : members.size() == 1 ? Need.HALF : Need.ANY_NODE;
-        String missing = witnesses.missing(heldState, need);
+        String missing = witnesses.missing(heldState, need());
         if (missing == null) {
-            return null;
+            // Otherwise a node that is as old as the disks could outrun those that know better.
+            return witnesses.haveAllSpoken(heldState)
+                            || loop.hasBeenAwake(openedNs, loop.timings().dial())
+                    ? null
+                    : "the nodes that run to speak";
         }
         return missing + " to confirm that no later metadata has been seen"
                 + (leftOut.isEmpty() ? "" : ", or an operator's word that a member of " + leftOut + " is lost");
+    }
+
+    private Need need() {
+        return !leftOutBeyondMargin().isEmpty()
+                ? Need.EVERY_RUNNING_NODE
+                : members.size() == 1 ? Need.OTHER_HOSTS : Need.ANY_NODE;
     }
 
     /** The members of an earlier list that are not heard, if they and one bad disk could be all that hold a command. */

@@ -14,6 +14,7 @@ import dev.shardlog.cluster.MetadataProtocol.AskSound;
 import dev.shardlog.cluster.MetadataProtocol.AskWaitingFor;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.MetadataProtocol.DeclareMemberLost;
+import dev.shardlog.cluster.MetadataProtocol.DeclareWitnessLost;
 import dev.shardlog.cluster.MetadataProtocol.Delta;
 import dev.shardlog.cluster.MetadataProtocol.FetchState;
 import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
@@ -286,6 +287,8 @@ public final class MetadataMember {
         network.serve(AskList.class, request -> completedFuture(new MemberList(members)));
         network.serve(AskSound.class, request -> completedFuture(isSound()));
         network.serve(ProbeMember.class, request -> probe(request.member()));
+        network.serve(
+                DeclareWitnessLost.class, request -> completedFuture(gate != null && gate.declareLost(request.node())));
         network.serve(DeclareMemberLost.class, request -> {
             if (gate == null) {
                 throw Failure.conflict(self + " waits for no member");

@@ -15,8 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +27,11 @@ final class Witnesses {
     /** Who has to be heard before a log is taken. One that has seen more objects in any case. */
     enum Need {
         ANY_NODE,
-        /** On two hosts if there are two, since one may have been down for as long as the disk is old. */
-        HALF,
+        /**
+         * Half of them, and all that were up on other hosts: any that answer first may have been down for as long as the
+         * disk is old.
+         */
+        OTHER_HOSTS,
         /** And at least half of all. */
         EVERY_RUNNING_NODE
     }
@@ -39,6 +40,7 @@ final class Witnesses {
     private final Map<String, Seen> seen = new TreeMap<>();
     private final Set<String> contradicting;
     private final Set<String> heard = new HashSet<>();
+    private final Set<String> lost = new HashSet<>();
 
     /** @param contradicting the nodes that have already proved this member's log old */
     Witnesses(Address member, Set<String> contradicting) {
@@ -73,13 +75,30 @@ final class Witnesses {
                 : "a newer disk: the metadata here lacks commands that have been seen by " + some(List.copyOf(ahead));
     }
 
+    /** Goes on without a node's word. Returns false, and does not, unless it is one that has said nothing. */
+    boolean declareLost(String name, ClusterState state) {
+        if (!seen.containsKey(name) && nodesOf(state).stream().map(Member::name).anyMatch(name::equals)) {
+            lost.add(name);
+        }
+        return lost.contains(name) && !seen.containsKey(name);
+    }
+
+    /** Whether each node that was up has spoken. */
+    boolean haveAllSpoken(ClusterState state) {
+        return nodesOf(state).stream().filter(Member::up).map(Member::name).allMatch(seen::containsKey);
+    }
+
+    private List<Member> nodesOf(ClusterState state) {
+        return state.members().values().stream()
+                .filter(node -> node.role() != Role.METADATA && node.liveness() != Liveness.LOST)
+                .filter(node -> !lost.contains(node.name()))
+                .toList();
+    }
+
     /** Who is still to be heard; or null. */
     @Nullable
     String missing(ClusterState state, Need need) {
-
-        List<Member> nodes = state.members().values().stream()
-                .filter(node -> node.role() != Role.METADATA && node.liveness() != Liveness.LOST)
-                .toList();
+        List<Member> nodes = nodesOf(state);
         if (nodes.isEmpty()) {
             // The cluster is new, or this is the disk that it was created with.
             List<String> expected = state.settings().expected().entrySet().stream()
@@ -107,20 +126,15 @@ final class Witnesses {
         List<Member> voters = apart.isEmpty() ? nodes : apart;
         List<Member> silent =
                 nodes.stream().filter(node -> !heard.contains(node.name())).toList();
-        List<String> running =
-                silent.stream().filter(Member::up).map(Member::name).toList();
-        if (need == Need.EVERY_RUNNING_NODE && !running.isEmpty()) {
+        List<String> running = silent.stream()
+                .filter(node -> node.up() && (need == Need.EVERY_RUNNING_NODE || apart.contains(node)))
+                .map(Member::name)
+                .toList();
+        if (!running.isEmpty()) {
             return some(running);
         }
         silent = silent.stream().filter(voters::contains).toList();
         int lacking = silent.size() - voters.size() / 2;
-        Set<String> vouching = hostsOf(voters, node -> heard.contains(node.name()));
-        if (lacking <= 0 && vouching.size() < 2 && hostsOf(voters, Member::up).size() > 1) {
-            silent = silent.stream()
-                    .filter(node -> !vouching.contains(node.address().host()))
-                    .toList();
-            lacking = 1;
-        }
         return lacking > 0
                 ? lacking + " of " + some(silent.stream().map(Member::name).toList())
                 : null;
@@ -128,10 +142,6 @@ final class Witnesses {
 
     private static boolean storesData(Member node) {
         return node.role() == Role.BROKER || node.role() == Role.INDEXER || node.role() == Role.OBJECT_STORE;
-    }
-
-    private static Set<String> hostsOf(List<Member> nodes, Predicate<Member> counted) {
-        return nodes.stream().filter(counted).map(node -> node.address().host()).collect(Collectors.toSet());
     }
 
     private static String some(List<String> names) {

@@ -16,6 +16,7 @@ import dev.shardlog.cluster.SeenVersion;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.metadata.RaftTransport.RaftCall;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
@@ -424,7 +425,7 @@ final class GateTest {
         }
         rig.restart(0);
         rig.testifyAs("b2", "b3");
-        assertWaits(rig, 0, "1 of b4 to confirm");
+        assertWaits(rig, 0, "b4 to confirm");
     }
 
     @Test
@@ -437,7 +438,7 @@ final class GateTest {
         }
         rig.restart(0);
         rig.testifyAs("b2", "b3");
-        assertWaits(rig, 0, "1 of b4 to confirm");
+        assertWaits(rig, 0, "b4 to confirm");
     }
 
     @Test
@@ -447,11 +448,36 @@ final class GateTest {
         for (String name : List.of("w1", "w2", "b1")) {
             Role role = name.equals("b1") ? Role.BROKER : Role.WRITER;
             Member node = new Member(
-                    name, role, "a", role == Role.BROKER ? "brokers" : "", new Address(name, 1), "", 1, Liveness.UP);
+                    name,
+                    role,
+                    "a",
+                    role == Role.BROKER ? "brokers" : "",
+                    new Address("m0", name.hashCode()),
+                    "",
+                    1,
+                    Liveness.UP);
             rig.world.await(client.commit(new MemberCommand.Join(node, 0)));
         }
         rig.restart(0);
         rig.testifyAs("w1", "w2");
         assertWaits(rig, 0, "1 of b1 to confirm");
+    }
+
+    /** Waiting for each of them would let one dead process keep a cluster on one machine down. */
+    @Test
+    @KnownBug(id = "loss-6", failsWith = "b4 to confirm")
+    void nodesOfItsOwnHostThatStoppedLongAgoDoNotVouchForALoneMembersDisk() {
+        Rig rig = Rig.running(21, 1);
+        MetadataClient client = rig.client();
+        for (int port = 2; port <= 4; port++) {
+            Member broker =
+                    new Member("b" + port, Role.BROKER, "a", "brokers", new Address("m0", port), "", 1, Liveness.UP);
+            rig.world.await(client.commit(new MemberCommand.Join(broker, 0)));
+        }
+        SimDisk old = rig.nodes[0].disk().copy();
+        rig.write(client, 0, 5);
+        rig.start(0, old);
+        rig.testifyAs("b2", "b3");
+        assertWaits(rig, 0, "b4 to confirm");
     }
 }

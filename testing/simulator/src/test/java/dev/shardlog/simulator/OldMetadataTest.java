@@ -8,8 +8,11 @@ import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
@@ -58,7 +61,7 @@ final class OldMetadataTest {
         scene.cluster.forgetSeenVersion(FIRST);
         scene.cluster.start(FIRST, old);
         if (allRestart) {
-            assertWaits(scene, "4 of broker-1, ");
+            assertWaits(scene, "broker-1, broker-2, ");
             others(scene).forEach(scene.cluster::reboot);
         }
         assertWaits(scene, "a newer disk");
@@ -69,8 +72,37 @@ final class OldMetadataTest {
     }
 
     @Test
-    void twoOldDisksAndALaggardWaitForAWitness() {
-        Scene scene = withMembers(3);
+    void nodesThatStoppedWhenALoneMembersDiskWasCopiedDoNotVouchForIt() {
+        Scene scene = withMembers(1);
+        SimDisk old = scene.cluster.node(FIRST).disk().copy();
+        List<String> stale = List.of("broker-1", "broker-2", "broker-3", "writer-2");
+        scene.switchTo(OBJECTS);
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
+        stale.forEach(scene.cluster::forgetSeenVersion);
+        scene.runMillis(100);
+        scene.cluster.forgetSeenVersion(FIRST);
+        scene.cluster.start(FIRST, old);
+        stale.forEach(scene.cluster::reboot);
+
+        assertWaits(scene, "coordinator-1, object-log-1, writer-1 to confirm");
+        scene.cluster.reboot("writer-1");
+        assertWaits(scene, "a newer disk");
+    }
+
+    @Test
+    void aLoneMemberGoesOnOnceANodeThatStoppedWithItIsDeclaredLost() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 1, 1, 1, 4, 1, 1, Duration.ofHours(1)), BROKERS);
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster.names().stream().filter(name -> !name.equals("broker-4")).forEach(scene.cluster::reboot);
+        assertWaits(scene, "broker-4 to confirm");
+
+        new Http(scene.cluster, "client").await("POST /_cluster/nodes/broker-4/_declare_lost", "");
+        assertThat(scene.cluster.state().members().get("broker-4").liveness()).isEqualTo(Liveness.LOST);
+        assertThat(scene.call(0).await().position()).isZero();
+    }
+
+    /** Stops every member. Starting them gives two their old disks, and the third has lagged for as long. */
+    private static Runnable twoOldDisksAndALaggard(Scene scene) {
         List<String> pair = List.of(FIRST, "metadata-2");
         List<SimDisk> old = pair.stream()
                 .map(name -> scene.cluster.node(name).disk().copy())
@@ -78,10 +110,51 @@ final class OldMetadataTest {
         scene.cluster.node("metadata-3").kill();
         scene.runMillis(3000);
         moveOn(scene);
-        scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster
+                .names(Role.METADATA)
+                .forEach(name -> scene.cluster.node(name).kill());
         scene.cluster.names(Role.METADATA).forEach(scene.cluster::forgetSeenVersion);
-        pair.forEach(name -> scene.cluster.start(name, old.get(pair.indexOf(name))));
-        scene.cluster.reboot("metadata-3");
+        return () -> {
+            pair.forEach(name -> scene.cluster.start(name, old.get(pair.indexOf(name))));
+            scene.cluster.reboot("metadata-3");
+        };
+    }
+
+    @Test
+    void aWitnessThatKnowsNothingDoesNotOutrunThoseThatRun() {
+        Scene scene = withMembers(3);
+        Runnable startMembers = twoOldDisksAndALaggard(scene);
+        scene.cluster.forgetSeenVersion("broker-1");
+        scene.cluster.reboot("broker-1");
+        List<String> knowing =
+                others(scene).stream().filter(name -> !name.equals("broker-1")).toList();
+        Wires.Rule slow = scene.world.wires().hold(message -> knowing.contains(message.from()));
+        startMembers.run();
+        scene.runMillis(600);
+        slow.lift();
+
+        assertWaits(scene, "a newer disk");
+    }
+
+    @Test
+    @KnownBug(id = "loss-25", failsWith = "two nodes differ")
+    void twoOldDisksWaitAlthoughTheFirstNodeToStartKnowsNothing() {
+        Scene scene = withMembers(3);
+        Runnable startMembers = twoOldDisksAndALaggard(scene);
+        others(scene).forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster.forgetSeenVersion("broker-1");
+        scene.cluster.reboot("broker-1");
+        startMembers.run();
+
+        assertWaits(scene, "to confirm that no later metadata has been seen");
+    }
+
+    @Test
+    void twoOldDisksAndALaggardWaitForAWitness() {
+        Scene scene = withMembers(3);
+        Runnable startMembers = twoOldDisksAndALaggard(scene);
+        others(scene).forEach(name -> scene.cluster.node(name).kill());
+        startMembers.run();
 
         assertWaits(scene, "to confirm that no later metadata has been seen");
         others(scene).forEach(scene.cluster::reboot);
@@ -161,10 +234,14 @@ final class OldMetadataTest {
         World world = new World(1);
         SimCluster cluster = new SimCluster(world, new SimCluster.Shape(1, 1, 1, 2, 3, 1), BROKERS);
         cluster.awaitGreen();
+        cluster.node("broker-1").kill();
+        world.runFor(Duration.ofSeconds(3));
         SimDisk old = cluster.node(FIRST).disk().copy();
+        cluster.reboot("broker-1");
+        cluster.awaitGreen();
         commit(cluster, 0, 20);
         cluster.names().forEach(name -> cluster.node(name).kill());
-        List<String> early = List.of("broker-2", "broker-3", "coordinator-1", "object-log-1", "writer-1");
+        List<String> early = List.of("broker-2", "broker-3", "coordinator-1", "object-log-1", "writer-1", "writer-2");
         early.forEach(cluster::forgetSeenVersion);
         cluster.forgetSeenVersion(FIRST);
         cluster.start(FIRST, old);

@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Losses;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.MetadataProtocol.DeclareWitnessLost;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.Surveyor;
@@ -18,6 +19,7 @@ import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Offload;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,6 +41,8 @@ public final class ClusterEndpoints {
 
     private static final Dialect DIALECT =
             new Dialect("opensearch", "3.5.0", "shardlog", "unknown", "unknown", false, "10", "3.5.0", "3.5.0");
+
+    private static final Duration MEMBERS_GRACE = Duration.ofMillis(200);
 
     private final String node;
     private final Metadata metadata;
@@ -99,7 +103,17 @@ public final class ClusterEndpoints {
         }
         return metadata.locate(name)
                 .thenCompose(member -> member.map(cluster::stopWaitingFor).orElseGet(() -> completedFuture(List.of())))
-                .thenCompose(told -> told.isEmpty() ? recordLost(call, name) : noteLost(call, name));
+                .thenCompose(told -> told.isEmpty()
+                        ? excuse(name).thenCompose(excused -> recordLost(call, name, excused))
+                        : noteLost(call, name));
+    }
+
+    /** Members may have no leader because they wait for this node's word. Completes with whether any did. */
+    private CompletableFuture<Boolean> excuse(String node) {
+        return metadata.reachable()
+                ? completedFuture(false)
+                : metadata.askMembers(new DeclareWitnessLost(node), MEMBERS_GRACE)
+                        .thenApply(answers -> answers.contains(true));
     }
 
     private CompletableFuture<Reply> noteLost(ApiCall call, String member) {
@@ -107,13 +121,13 @@ public final class ClusterEndpoints {
     }
 
     /** Recovery stops waiting for a lost node's copies, so one that still sends heartbeats cannot be declared. */
-    private CompletableFuture<Reply> recordLost(ApiCall call, String name) {
+    private CompletableFuture<Reply> recordLost(ApiCall call, String name, boolean isKnownSilent) {
         return surveyor.synced().thenCompose(state -> {
             Member member = state.members().get(name);
             if (member == null) {
                 throw new Failure(Failure.Kind.NOT_FOUND, "no node '" + name + "' has joined the cluster");
             }
-            if (member.up()) {
+            if (member.up() && !isKnownSilent) {
                 throw Failure.conflict(name + " is up; only a node that is down can be declared lost");
             }
             return operators
