@@ -12,7 +12,7 @@
 | A writer is cut off from both backends | 1.1 s | Unknown |
 
 A slow store is also left and rejoined again and again. One cause is mended: early second copies used up the credit, and left none for a batch that was really late (`Hedging.spend`).
-`StallTest.aSwitchToAStoreThatIsSlowFromItsFirstWriteDoesNotBounce` bounced in 7 of 60 seeds before and in none after; real stores were not tried. Slow metadata members pass the lead round.
+`StallTest.aSwitchToAStoreThatIsSlowFromItsFirstWriteDoesNotBounce` bounced in 7 of 60 seeds before and in none after; real stores were not tried. Slow metadata members passed the lead round: [hang-26](hang-26.md).
 
 Two runs on four cores of a machine with a load of about 100 kept every promise about the data, and their switches converged, but **they failed their limits on waits**. Even without a fault the median wait was over 200 ms, so they
 show neither that the waits hold nor that they do not, and no cause was traced.

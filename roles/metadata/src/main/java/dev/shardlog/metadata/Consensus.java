@@ -79,12 +79,13 @@ final class Consensus {
         this.feed = feed;
         this.decider = new Decider(tuning.release(), tuning.sessionCapacity(), seat.members());
         RaftCodec codec = new RaftCodec(seat.members());
-        this.scheduler = new RaftScheduler(loop, store.flushTimes());
+        RoundTrips trips = new RoundTrips(loop, seat.members().size());
+        this.scheduler = new RaftScheduler(loop, store.flushTimes(), trips);
         this.successors = new Successors(loop, store.flushTimes());
         this.forwarder = new Forwarder(loop, network);
         this.loop = loop;
         this.transport = new RaftTransport(
-                loop, network, runs, self, seat.members(), codec, transfers, successors, tuning.release());
+                loop, network, runs, self, seat.members(), codec, transfers, successors, trips, tuning.release());
         this.machine = new Machine(loop, feed, store.tip().index(), differs);
         RaftNode built = RaftNode.newBuilder()
                 .setGroupId(RaftCodec.GROUP)

@@ -3,6 +3,7 @@ package dev.shardlog.metadata;
 import dev.shardlog.runtime.Loop;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.PreVoteTimeoutTask;
 import io.microraft.impl.task.RaftNodeStatusAwareTask;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -23,13 +24,15 @@ final class RaftScheduler implements RaftNodeExecutor {
 
     private final Loop loop;
     private final FlushTimes flushes;
+    private final RoundTrips trips;
     private final double speed;
     private Runnable afterTask = () -> {};
     private long readAtNs;
     private long raftNs;
     private boolean runNextAtOnce;
 
-    RaftScheduler(Loop loop, FlushTimes flushes) {
+    RaftScheduler(Loop loop, FlushTimes flushes, RoundTrips trips) {
+        this.trips = trips;
         this.loop = loop;
         this.flushes = flushes;
         this.speed = 1e9 / loop.timings().raftHeartbeat().toNanos();
@@ -38,12 +41,12 @@ final class RaftScheduler implements RaftNodeExecutor {
 
     /**
      * Stands still while this node is paused. It runs at down to half speed while this member's disk is slow, since those of the
-     * others may well be too, and a member says nothing while it flushes.
+     * others may well be too, and a member says nothing while it flushes. Slow links slow it further.
      */
     Clock clock() {
         InstantSource fast = () -> {
-            double stretch = Math.min(
-                    2, 1 + 2.0 * flushes.usualNs() / loop.timings().election().toNanos());
+            double electionNs = loop.timings().election().toNanos();
+            double stretch = Math.min(2, 1 + 2 * flushes.usualNs() / electionNs) + 2 * trips.excessNs() / electionNs;
             long nowNs = loop.awakeNs();
             raftNs += (long) ((nowNs - readAtNs) * speed / stretch);
             readAtNs = nowNs;
@@ -92,7 +95,24 @@ final class RaftScheduler implements RaftNodeExecutor {
             // Each voter flushes before it answers. On slow disks a fixed timeout would end every election early.
             delayNs += 4 * flushes.latestNs();
         }
-        loop.schedule(Duration.ofNanos(delayNs + loop.random().nextLong(1 + delayNs / 4)), () -> run(task));
+        boolean endsRound = task instanceof LeaderElectionTimeoutTask || task instanceof PreVoteTimeoutTask;
+        loop.schedule(Duration.ofNanos(delayNs + loop.random().nextLong(1 + delayNs / 4)), () -> {
+            if (endsRound && trips.excessNs() > 0) {
+                // Candidates that stand within a round trip of each other split the votes.
+                runAfterTrips(task, loop.nowNs(), loop.random().nextDouble(2, 6));
+            } else {
+                run(task);
+            }
+        });
+    }
+
+    /** It measures again and again, since one late answer from a member that was paused must not hold up an election. */
+    private void runAfterTrips(Runnable task, long sinceNs, double count) {
+        if ((double) (loop.nowNs() - sinceNs) >= count * (double) trips.excessNs()) {
+            run(task);
+        } else {
+            loop.schedule(loop.timings().feedLag(), () -> runAfterTrips(task, sinceNs, count));
+        }
     }
 
     /** The library's own {@code run} logs an exception and goes on with half-changed state, so it is bypassed. */

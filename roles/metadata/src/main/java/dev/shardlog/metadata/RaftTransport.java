@@ -50,6 +50,7 @@ final class RaftTransport implements Transport {
     private final RaftCodec codec;
     private final Transfers transfers;
     private final Successors successors;
+    private final RoundTrips trips;
     private final Release release;
     private final GrowingTimeout pieceTimeout;
     private final Set<Address> receivingSnapshot = new HashSet<>();
@@ -67,7 +68,9 @@ final class RaftTransport implements Transport {
             RaftCodec codec,
             Transfers transfers,
             Successors successors,
+            RoundTrips trips,
             Release release) {
+        this.trips = trips;
         this.successors = successors;
         this.transfers = transfers;
         this.release = release;
@@ -143,7 +146,7 @@ final class RaftTransport implements Transport {
                     message, snapshot -> transfers.offer(ImagePieces.of(new Image(0, snapshot, List.of()))));
             // The library lets a member stand for election just after it has voted, and depose its own candidate.
             if (encoded instanceof PeerMessage.Vote vote && vote.granted()) {
-                quietUntilNs = loop.nowNs() + loop.timings().candidacy().toNanos();
+                quietUntilNs = loop.nowNs() + loop.timings().candidacy().toNanos() + 2 * trips.excessNs();
             }
             if (encoded instanceof Reply) {
                 replies.add(encoded);
@@ -164,6 +167,7 @@ final class RaftTransport implements Transport {
 
     private void call(Address to, PeerMessage message) {
         boolean bulky = message instanceof OfferSnapshot offer && offer.first() != null;
+        long askedNs = loop.awakeNs();
         if (bulky) {
             receivingSnapshot.add(to);
         }
@@ -182,6 +186,9 @@ final class RaftTransport implements Transport {
                             }
                         }),
                 answer -> {
+                    if (!bulky) {
+                        trips.answered(to, askedNs);
+                    }
                     if (answer.reply() instanceof PeerMessage.Appended) {
                         successors.answered(to, answer.flushNs());
                     }

@@ -18,11 +18,15 @@ final class Successors {
 
     private static final int TIMES_QUICKER = 4;
 
+    /** For how long a slow spell counts against a follower. Members that are slow in turn would pass the lead round. */
+    private static final Duration REMEMBERED = Duration.ofSeconds(30);
+
     private record Report(long flushNs, long atAwakeNs) {}
 
     private final Loop loop;
     private final FlushTimes own;
     private final Map<Address, Report> reports = new LinkedHashMap<>();
+    private Report lastSlow = new Report(0, 0);
 
     Successors(Loop loop, FlushTimes own) {
         this.loop = loop;
@@ -31,7 +35,16 @@ final class Successors {
 
     /** What this member tells the others of its disk. */
     long usualFlushNs() {
-        return own.usualNs();
+        long ownNs = measure();
+        return loop.hasBeenAwake(lastSlow.atAwakeNs(), REMEMBERED) ? ownNs : Math.max(ownNs, lastSlow.flushNs());
+    }
+
+    private long measure() {
+        long ownNs = own.usualNs();
+        if (ownNs > SLOW_FLUSH.toNanos()) {
+            lastSlow = new Report(ownNs, loop.awakeNs());
+        }
+        return ownNs;
     }
 
     void answered(Address follower, long flushNs) {
@@ -40,7 +53,7 @@ final class Successors {
 
     /** Empty unless this member's disk is slow, and that of a follower that answers is much quicker. */
     Optional<Address> better() {
-        long ownNs = own.usualNs();
+        long ownNs = measure();
         return reports.entrySet().stream()
                 .filter(report -> ownNs > SLOW_FLUSH.toNanos()
                         && ownNs > TIMES_QUICKER * report.getValue().flushNs()
