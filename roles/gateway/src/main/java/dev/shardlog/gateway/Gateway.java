@@ -118,7 +118,7 @@ public final class Gateway implements HttpServer.Handler {
         WriteEndpoints writes = new WriteEndpoints(loop, metadata, cluster, offload);
         RecordEndpoints records = new RecordEndpoints(loop, metadata, cluster, offload);
         ShardEndpoints shards = new ShardEndpoints(metadata, surveyor, offload);
-        Operators operators = new Operators(loop, metadata);
+        Operators operators = new Operators(loop, metadata, tokens);
         SwitchEndpoint switches = new SwitchEndpoint(operators, surveyor, new TargetCheck(loop, cluster, surveyor));
         PlanEndpoints plans = new PlanEndpoints(surveyor, operators);
         ConsumerEndpoints consumers = new ConsumerEndpoints(surveyor, offload, operators, tokens::has);

@@ -90,7 +90,8 @@ final class Http {
         return idempotencyKey == null ? Map.of() : Map.of("Idempotency-Key", idempotencyKey);
     }
 
-    private void deliver(String name, String route, String body, Map<String, String> own, Consumer<Answer> then) {
+    /** To one node, with headers of its own. */
+    void deliver(String name, String route, String body, Map<String, String> own, Consumer<Answer> then) {
         SimNode server = cluster.node(name);
         Gateway gateway = cluster.gateway(name);
         HttpHeaders headers = new DefaultHttpHeaders().set("Authorization", "Bearer " + SimRoles.TOKEN);

@@ -10,9 +10,11 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that does not hear the metadata gives a right answer or a refusal. */
@@ -124,5 +126,31 @@ class StaleAnswersTest {
         Http.Answer answer = scene.world.await(put);
         assertThat(answer.status()).isEqualTo(500);
         assertThat(answer.json().at("/error/reason").asString()).contains("is applied", "refresh");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"PUT /_tokens/heir|{\"rights\":[\"operate\"]}", "DELETE /shop|''"})
+    void aNodeThatHasMissedARevocationTakesNoOrderOfThatToken(String route, String body) {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 1, 1, Duration.ofDays(1)), "brokers");
+        Http http = new Http(scene.cluster, "shop");
+        http.await("PUT /shop", "");
+        String token = http.await("PUT /_tokens/ann", "{\"rights\":[\"operate\"]}")
+                .get("token")
+                .asString();
+        scene.runMillis(500);
+        Wires.Rule stall = scene.world.wires().hold(message -> message.to().equals("indexer-1"));
+        CompletableFuture<Http.Answer> revoked = new CompletableFuture<>();
+        http.sendTo("writer-1", "DELETE /_tokens/ann", "", null, revoked::complete);
+        assertThat(scene.world.await(revoked).status()).isEqualTo(200);
+
+        CompletableFuture<Http.Answer> order = new CompletableFuture<>();
+        http.deliver("indexer-1", route, body, Map.of("Authorization", "Bearer " + token), order::complete);
+        scene.runMillis(200);
+        stall.lift();
+
+        assertThat(scene.world.await(order).status()).isEqualTo(401);
+        assertThat(scene.cluster.state().history().getLast().what()).isEqualTo("revoked the token ann");
     }
 }

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Subjects;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.Order;
 import dev.shardlog.gateway.http.RouteTable;
+import dev.shardlog.host.Tokens;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -20,14 +21,16 @@ public final class Operators {
 
     private final Loop loop;
     private final Metadata metadata;
+    private final Tokens tokens;
 
-    public Operators(Loop loop, Metadata metadata) {
+    public Operators(Loop loop, Metadata metadata, Tokens tokens) {
+        this.tokens = tokens;
         this.loop = loop;
         this.metadata = metadata;
     }
 
     public RouteTable.Endpoint order(Function<ApiCall, Subjects> subjects, RouteTable.Endpoint endpoint) {
-        return Order.taking(loop, metadata, subjects, endpoint);
+        return Order.taking(loop, metadata, tokens, subjects, endpoint);
     }
 
     /** The latest that this node has. */

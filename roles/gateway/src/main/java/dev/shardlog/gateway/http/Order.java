@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Subjects;
 import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.host.Tokens;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -28,16 +29,18 @@ public final class Order {
 
     private final Loop loop;
     private final Metadata metadata;
+    private final Tokens tokens;
     private final Subjects subjects;
     private final ApiCall call;
     private final boolean stated;
     private long asOf;
     private boolean needsFence = true;
 
-    private Order(Loop loop, Metadata metadata, Subjects subjects, ApiCall call) {
+    private Order(Loop loop, Metadata metadata, Tokens tokens, Subjects subjects, ApiCall call) {
         String version = call.header(MetadataVersion.HEADER);
         this.loop = loop;
         this.metadata = metadata;
+        this.tokens = tokens;
         this.subjects = subjects;
         this.call = call.with(this);
         this.stated = version != null;
@@ -47,12 +50,18 @@ public final class Order {
 
     /** An endpoint that may {@link #commit}. It may be asked twice, if it commits nothing the first time. */
     public static RouteTable.Endpoint taking(
-            Loop loop, Metadata metadata, Function<ApiCall, Subjects> subjects, RouteTable.Endpoint endpoint) {
-        return call -> new Order(loop, metadata, subjects.apply(call), call).carryOut(endpoint);
+            Loop loop,
+            Metadata metadata,
+            Tokens tokens,
+            Function<ApiCall, Subjects> subjects,
+            RouteTable.Endpoint endpoint) {
+        return call -> new Order(loop, metadata, tokens, subjects.apply(call), call).carryOut(endpoint);
     }
 
     /** Signs and commits the request's one change. It fails retryably if a later order has overtaken it. */
     public CompletableFuture<ClusterState> commit(Command command, Duration patience) {
+        // This node may have heard of a revocation only when the endpoint read the metadata.
+        tokens.identify(Authorization.token(call.headers()));
         // A caller that states a version may have closed only its own half, and still wait.
         if (!stated || (call.arrival().followsStall() && !call.arrival().isPrompt(loop))) {
             call.arrival().requireCaller();

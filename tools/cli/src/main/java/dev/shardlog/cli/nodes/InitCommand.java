@@ -28,7 +28,7 @@ public final class InitCommand extends CliCommand {
     protected void run(PrintWriter out) throws IOException {
         Blueprint blueprint = Description.read(description).blueprint();
         blueprint.create(dir);
-        Path token = dir.resolve("token");
+        Path token = dir.resolve(Blueprint.TOKEN_FILE);
         PrivateFiles.replace(token, blueprint.token() + "\n");
         PrivateFiles.replaceReadable(
                 dir.resolve("hosts"),

@@ -106,6 +106,12 @@ public final class Authority {
         }
     }
 
+    /** Whether a file of trusted certificates has this authority's key. */
+    boolean isIn(Path trusted) {
+        return Pem.certificates(trusted).stream()
+                .anyMatch(each -> each.getPublicKey().equals(certificate.getPublicKey()));
+    }
+
     /** Writes a new key, its certificate for these names and IP addresses, and a copy of {@code ca.pem}. */
     public void issue(List<String> hosts, Duration life, Path out) throws IOException {
         GeneralNames names =

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Blueprint {
+    /** Where {@code init} leaves the cluster's token for clients. */
+    public static final String TOKEN_FILE = "token";
+
     static final String SECRETS_FILE = "secrets.yaml";
     static final String DATA_FOLDER = "data";
     private static final int ID_BYTES = 8;

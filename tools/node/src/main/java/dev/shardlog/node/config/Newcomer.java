@@ -71,9 +71,18 @@ public record Newcomer(
     /** Writes its folder into {@code dir}, which holds the authority if the cluster uses TLS. */
     public NodeConfig create(Path model, Path dir) throws IOException {
         NodeConfig config = configLike(model);
-        Secrets secrets =
-                Secrets.read(model.resolveSibling(NodeConfig.read(model).secrets()));
-        Authority authority = config.tls() == null ? null : Authority.open(dir);
+        NodeConfig like = NodeConfig.read(model);
+        Path secretsFile = model.resolveSibling(like.secrets());
+        Secrets secrets = Secrets.read(secretsFile);
+        Path token = dir.resolve(Blueprint.TOKEN_FILE);
+        if (Files.exists(token) && !Files.readString(token).strip().equals(secrets.token())) {
+            throw Failure.conflict(
+                    secretsFile + " and " + token
+                            + " hold different tokens, so the new node could accept one that has been replaced; update the old one");
+        }
+        Authority authority = like.tls() == null
+                ? null
+                : authorityFor(model.resolveSibling(like.tls().ca()), dir);
         if (Files.exists(dir.resolve(name))) {
             throw Failure.conflict(dir.resolve(name) + " exists already; a new node needs a new name");
         }
@@ -84,5 +93,15 @@ public record Newcomer(
                 bucket == null ? secrets : new Secrets(secrets.secret(), secrets.token(), bucket.keys()),
                 authority);
         return config;
+    }
+
+    /** A model may be a copy of a node's YAML files alone. */
+    private static Authority authorityFor(Path trustedByModel, Path dir) {
+        Authority authority = Authority.open(dir);
+        if (Files.exists(trustedByModel) && !authority.isIn(trustedByModel)) {
+            throw Failure.conflict(dir.resolve(Authority.KEY) + " belongs to no authority in " + trustedByModel
+                    + ", so the new node could not join; put the present authority's ca.pem and ca.key in " + dir);
+        }
+        return authority;
     }
 }
