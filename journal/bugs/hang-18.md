@@ -10,8 +10,12 @@
 
 A drain into a backend whose servers had been removed was accepted too, and waited for ever. It is refused (`StaleGroundsTest`).
 
-**Tests.** `FullDiskTest.aDrainWaitsForRoomAndLeavesItsTargetWritable`, and the gateway's `PlansTest.aDrainThatCannotFitIsRefused`.
+**A tester broke that fix** on real processes, in two ways. Segments that a takeover ended have no recorded size, so after one restart a drain of 400 MB counted as empty. And one large broker raised the room, although it holds only one copy.
+The room now counts one copy for each node. `DrainRoom` also watches the copies under way, whatever was estimated: they may take an eighth of the remaining room each second, and pause at an eighth of the most that the target has had.
+
+**Tests.** `FreeSpaceTest`, `FullDiskTest.aDrainWaitsForRoomAndLeavesItsTargetWritable`, and the gateway's `PlansTest.aDrainThatCannotFitIsRefused`.
 
 **Cost.** A drain begins up to a second later. One that would have fitted only thanks to cleanup has to wait for that.
 
-**Left.** An outside bucket reports no room, and a segment that a takeover ended has no recorded size.
+**Left.** An outside bucket reports no room. A drain of segments with no recorded size is accepted and then waits, where one of known size is refused; what it has copied stays until it is cancelled.
+Copies pause while the metadata does not answer.

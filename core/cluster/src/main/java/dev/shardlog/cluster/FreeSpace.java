@@ -1,10 +1,12 @@
 package dev.shardlog.cluster;
 
 import dev.shardlog.runtime.Condition;
-import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The free disk space of a backend, from the heartbeats of the nodes that store it. An outside bucket has no such nodes. */
@@ -47,13 +49,22 @@ public record FreeSpace(Map<String, Long> byNode) {
                         .formatted(Math.ceilDiv(needed, 1 << 20), backend, free >> 20));
     }
 
-    /** About how much more log fits. Three nodes each hold all of it, so then the fullest one decides. */
+    /** About how much more log fits. A node holds one copy at most, so a large one does not make up for two that are small. */
     public @Nullable Long bytes() {
         if (byNode.isEmpty()) {
             return null;
         }
-        return byNode.size() <= COPIES
-                ? Collections.min(byNode.values())
-                : (long) (byNode.values().stream().mapToDouble(free -> free).sum() / COPIES);
+        List<Long> largestFirst =
+                byNode.values().stream().sorted(Comparator.reverseOrder()).toList();
+        int copies = Math.min(COPIES, largestFirst.size());
+        // However much the largest nodes take, the others must hold the remaining copies.
+        return IntStream.range(0, copies)
+                .mapToLong(large -> (long) (largestFirst.stream()
+                                .skip(large)
+                                .mapToDouble(free -> free)
+                                .sum()
+                        / (copies - large)))
+                .min()
+                .orElseThrow();
     }
 }

@@ -30,7 +30,7 @@ public record Holdback(String consumer, long bytes, long overdueBytes, boolean p
                 }
                 if (end != null && onBackend.test(segment.backend())) {
                     bytes += end.bytes();
-                    partial |= end.bytes() == 0 && segment.positionAfter(end.length()) > segment.start();
+                    partial |= segment.lacksSize();
                     overdueBytes += end.atMicros() <= expiredMicros ? end.bytes() : 0;
                 }
             }

@@ -86,6 +86,11 @@ public record Segment(
         return end == null ? OptionalLong.empty() : OptionalLong.of(positionAfter(end.length()));
     }
 
+    /** Whether it has ended with writes in it, and a takeover did not learn its size. */
+    public boolean lacksSize() {
+        return end != null && end.bytes() == 0 && positionAfter(end.length()) > start;
+    }
+
     public Fate fate() {
         return end == null ? new Fate.Open() : new Fate.Ended(end.length());
     }

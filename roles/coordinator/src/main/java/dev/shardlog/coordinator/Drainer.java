@@ -6,7 +6,6 @@ import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.CopyCommand;
-import dev.shardlog.cluster.FreeSpace;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
@@ -20,15 +19,12 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.MemoryQueue;
-import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
  * Moves a draining backend's ended segments elsewhere, oldest first. Each copy gets an id of its own and replaces its
@@ -40,18 +36,14 @@ final class Drainer {
 
     private static final int HELD_BYTES = 40 << 20;
 
-    private static final Duration MEASURE_EVERY = Duration.ofSeconds(1);
-
     private final Loop loop;
     private final MemoryQueue memory;
     private final String name;
     private final Metadata metadata;
     private final Function<String, Backend> backends;
+    private final DrainRoom room;
     private final Set<Integer> copying = new HashSet<>();
     private String trouble = "";
-
-    /** The targets that had room for their drains when they were last measured. */
-    private Set<String> roomy = Set.of();
 
     /** Shards take turns, so that some whose copies keep failing hold up no others. */
     private int nextShard;
@@ -62,7 +54,7 @@ final class Drainer {
         this.name = name;
         this.metadata = metadata;
         this.backends = backends;
-        loop.every(MEASURE_EVERY, this::measureRoom);
+        this.room = new DrainRoom(loop, metadata, this::run);
     }
 
     /** Ends the drain of a backend that holds nothing more, or that shards have been ordered back to. */
@@ -75,7 +67,7 @@ final class Drainer {
 
     void run() {
         ClusterState state = metadata.state();
-        if (roomy.isEmpty() || !isFirst()) {
+        if (room.isEmpty() || !isFirst()) {
             return;
         }
         for (int turn = 0; turn < state.shards().size() && copying.size() < AT_ONCE; turn++) {
@@ -83,7 +75,7 @@ final class Drainer {
             nextShard = (nextShard + 1) % state.shards().size();
             for (BackendSpec spec : state.backends().values()) {
                 BackendSpec.Drain drain = spec.drain();
-                if (drain != null && roomy.contains(drain.to())) {
+                if (drain != null && room.allowsCopyTo(drain.to())) {
                     chain.segments().stream()
                             .filter(segment ->
                                     segment.end() != null && segment.backend().equals(spec.name()))
@@ -94,27 +86,11 @@ final class Drainer {
         }
     }
 
-    /** A drain that filled its target would stop the shards that write there. */
-    private void measureRoom() {
-        List<String> targets = metadata.state().backends().values().stream()
-                .flatMap(spec -> Stream.ofNullable(spec.drain()))
-                .map(BackendSpec.Drain::to)
-                .toList();
-        if (targets.isEmpty()) {
-            roomy = Set.of();
-            return;
-        }
-        loop.detach(metadata.conditions().thenAccept(conditions -> {
-            roomy = new HashSet<>();
-            targets.forEach(target -> FreeSpace.lackingForDrains(metadata.state(), conditions, target)
-                    .ifPresentOrElse(room -> trouble = room, () -> roomy.add(target)));
-            run();
-        }));
-    }
-
     /** Why the last attempt failed, while there is something to drain; otherwise empty. */
     String trouble() {
-        return metadata.state().backends().values().stream().anyMatch(spec -> spec.drain() != null) ? trouble : "";
+        return metadata.state().backends().values().stream().anyMatch(spec -> spec.drain() != null)
+                ? room.lacking().orElse(trouble)
+                : "";
     }
 
     /** Two coordinators that drain at once are safe, but would keep cancelling each other's copies. */
@@ -130,7 +106,8 @@ final class Drainer {
         BackendSpec.Drain drain = metadata.state().backend(from).drain();
         return drain == null || !drain.to().equals(to)
                 ? 0
-                : Math.max(1, drain.bytesPerSecond() / Math.max(1, copying.size()));
+                : Math.max(
+                        1, Math.min(drain.bytesPerSecond(), room.bytesPerSecondTo(to)) / Math.max(1, copying.size()));
     }
 
     private void start(Segment segment, int copies, BackendSpec.Drain drain) {

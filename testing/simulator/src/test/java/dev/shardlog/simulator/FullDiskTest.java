@@ -11,13 +11,13 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -77,16 +77,31 @@ class FullDiskTest {
         assertThat(areFull()).isFalse();
     }
 
-    @Test
-    void aDrainWaitsForRoomAndLeavesItsTargetWritable() {
+    /** A segment that a takeover has ended has no recorded size. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDrainWaitsForRoomAndLeavesItsTargetWritable(boolean sizesAreUnknown) {
         scene.switchTo(OBJECTS);
-        IntStream.range(0, 40).forEach(more -> scene.world.await(write(0, CAPACITY_BYTES / 30)));
+        for (int written = 0; written < 40; written++) {
+            Wires.Rule rolls = sizesAreUnknown ? scene.holdLinksOf(scene.owner(0)) : null;
+            scene.world.await(write(0, CAPACITY_BYTES / 30));
+            if (rolls != null) {
+                String owner = scene.owner(0);
+                scene.cluster.node(owner).kill();
+                scene.awaitTakeover(0, owner);
+                rolls.lift();
+                scene.cluster.reboot(owner);
+                scene.cluster.awaitGreen();
+            }
+        }
         scene.switchTo(BROKERS);
+        assertThat(scene.cluster.state().endedBytesOn(OBJECTS) < CAPACITY_BYTES / 4)
+                .isEqualTo(sizesAreUnknown);
         brokers.forEach(name -> scene.cluster.node(name).disk().setCapacity(CAPACITY_BYTES));
         scene.runMillis(3000);
 
         scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
-        for (int step = 0; step < 100; step++) {
+        for (int step = 0; step < 300; step++) {
             scene.runMillis(100);
             assertThat(areFull()).as("the drain has filled its target").isFalse();
         }
