@@ -7,10 +7,12 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,12 @@ public final class ClusterClock {
     private static final Duration REPORTED_SKEW = Duration.ofSeconds(3);
     private static final long UNSET = Long.MIN_VALUE;
 
+    private static final int REMEMBERED_STEPS = 64;
+
+    /** The time was set at {@code atNs}, and had this offset until then. */
+    private record Step(long atNs, long offsetMicros) {}
+
+    private final Deque<Step> steps = new ArrayDeque<>();
     private final Loop loop;
     private final Network network;
     private final Supplier<ClusterState> state;
@@ -105,6 +113,16 @@ public final class ClusterClock {
         return offset == UNSET ? loop.wallMicros() : offset + loop.nowNs() / 1000;
     }
 
+    /** See {@link Metadata#unsteppedMicrosAgo}. */
+    long unsteppedMicrosAgo(Duration age) {
+        for (Step step : steps) {
+            if (!loop.hasElapsed(step.atNs(), age)) {
+                return step.offsetMicros() + loop.nowNs() / 1000 - TimeUnit.MICROSECONDS.convert(age);
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
     /** What health should say of this node's own clock. */
     Optional<String> problem() {
         Duration skew = Duration.of(loop.wallMicros() - nowMicros(), ChronoUnit.MICROS);
@@ -123,13 +141,13 @@ public final class ClusterClock {
     }
 
     /**
-     * Processes on one machine share its clock, so the sources are spread over hosts and zones. In a cluster with enough
-     * hosts to outvote one, none of them gives a quorum, even while the others are down.
+     * Processes on one machine share its clock, so the sources are spread over hosts and zones. Unless there is only
+     * one host, none gives a quorum, even while the others are down. Between two, the last median decides.
      */
     static List<Member> sources(Collection<Member> members) {
         List<Member> left = new ArrayList<>(members.stream().filter(Member::up).toList());
         List<Member> chosen = new ArrayList<>();
-        boolean spansHosts = spansHosts(members);
+        boolean spansHosts = countHosts(members) > 1;
         Comparator<Member> preferred = Comparator.comparing((Member member) -> member.role() != Role.METADATA)
                 .thenComparingLong(member -> sharing(chosen, member, ClusterClock::hostOf))
                 .thenComparingLong(member -> sharing(chosen, member, Member::zone))
@@ -143,13 +161,12 @@ public final class ClusterClock {
     }
 
     /** A host whose nodes are down may return to outvote the others. One whose nodes are removed or lost will not. */
-    private static boolean spansHosts(Collection<Member> members) {
+    private static long countHosts(Collection<Member> members) {
         return members.stream()
-                        .filter(member -> member.liveness() != Liveness.LOST)
-                        .map(ClusterClock::hostOf)
-                        .distinct()
-                        .count()
-                >= QUORUM;
+                .filter(member -> member.liveness() != Liveness.LOST)
+                .map(ClusterClock::hostOf)
+                .distinct()
+                .count();
     }
 
     private static String hostOf(Member member) {
@@ -166,15 +183,15 @@ public final class ClusterClock {
         private final List<Long> readings = new ArrayList<>();
         private final Map<String, Long> byHost = new HashMap<>();
         private final List<Long> othersTimes = new ArrayList<>();
-        private final boolean spansHosts;
+        private final long hosts;
         private boolean includesOwn;
         private int open = 1;
 
         /** The state may have this node on a host that it has left, so its own clock has no vote among hosts. */
         Round(Map<String, Member> members) {
-            this.spansHosts = spansHosts(members.values());
+            this.hosts = countHosts(members.values());
             this.sources = sources(members.values()).stream()
-                    .filter(source -> !spansHosts
+                    .filter(source -> hosts < QUORUM
                             || medianMicros != UNSET
                             || !source.name().equals(self))
                     .toList();
@@ -217,7 +234,9 @@ public final class ClusterClock {
             // A node that has no time yet does not wait for a silent source, since its takeovers wait for the time.
             if (!isSet() && readings.size() >= QUORUM && allAgree(readings)) {
                 adopt(readings);
-            } else if (open == 0 && medianMicros == UNSET && spansHosts) {
+            } else if (open == 0
+                    && medianMicros == UNSET
+                    && (hosts >= QUORUM || (hosts > 1 && !othersTimes.isEmpty()))) {
                 settleByHosts();
             } else if (open == 0 && readings.size() >= QUORUM) {
                 adopt(readings);
@@ -234,10 +253,10 @@ public final class ClusterClock {
          * that were running before know which, and without them this node waits for a third host.
          */
         private void settleByHosts() {
-            List<Long> hosts = List.copyOf(byHost.values());
-            List<Long> votes = hosts.size() >= QUORUM
-                            || (hosts.size() == 2 && Math.abs(hosts.getFirst() - hosts.getLast()) <= HARMLESS_MICROS)
-                    ? hosts
+            List<Long> heard = List.copyOf(byHost.values());
+            List<Long> votes = heard.size() >= QUORUM
+                            || (heard.size() == 2 && Math.abs(heard.getFirst() - heard.getLast()) <= HARMLESS_MICROS)
+                    ? heard
                     : othersTimes;
             if (!votes.isEmpty()) {
                 medianMicros = lowerMedian(votes);
@@ -264,6 +283,12 @@ public final class ClusterClock {
             votes.add(medianMicros);
         }
         long median = lowerMedian(votes);
+        if (medianMicros != UNSET && Math.abs(median - medianMicros) > HARMLESS_MICROS) {
+            steps.addLast(new Step(loop.nowNs(), medianMicros));
+            if (steps.size() > REMEMBERED_STEPS) {
+                steps.removeFirst();
+            }
+        }
         if (votes.size() >= QUORUM) {
             medianMicros = median;
         }

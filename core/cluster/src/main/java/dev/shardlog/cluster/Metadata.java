@@ -47,6 +47,14 @@ public interface Metadata {
      */
     long nowMicros();
 
+    /**
+     * If this node has seen the cluster's time being set within {@code age}: what it read that long ago. Nothing dated since is
+     * that old, whatever the time is now. Otherwise {@link Long#MAX_VALUE}. Call it on the node's main loop.
+     */
+    default long unsteppedMicrosAgo(Duration age) {
+        return Long.MAX_VALUE;
+    }
+
     /** Whether other nodes' clocks have been read. Nothing should be expired, or dated for expiry, before that. */
     boolean knowsTime();
 

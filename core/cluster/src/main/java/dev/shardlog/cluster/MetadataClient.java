@@ -192,6 +192,11 @@ public final class MetadataClient implements Metadata {
     }
 
     @Override
+    public long unsteppedMicrosAgo(Duration age) {
+        return clock.unsteppedMicrosAgo(age);
+    }
+
+    @Override
     public boolean knowsTime() {
         return clock.isSet();
     }

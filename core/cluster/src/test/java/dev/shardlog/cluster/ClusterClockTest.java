@@ -115,6 +115,18 @@ class ClusterClockTest {
     }
 
     @Test
+    void norDoesOneOfTwoMachines() {
+        assertThat(hostsRead(List.of("a", "b"), "")).containsExactlyInAnyOrder("a", "a", "b", "b");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-2, 2", "2, 2", "-2, 1", "2, 1"})
+    void aNodeKeepsToTheOthersTimeOnceTheThirdHostIsLost(int hours, int nodesOnB) {
+        assertThat(errorOfNewNode(Duration.ofHours(hours), nodesOnB, true, Liveness.UP, Liveness.LOST))
+                .hasValue(0);
+    }
+
+    @Test
     void aSingleMachineGivesAllFive() {
         assertThat(hostsRead(List.of("a"), "")).hasSize(5);
     }

@@ -3,6 +3,7 @@ package dev.shardlog.log;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerId;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyTable {
     /** A little longer than is promised, since nodes' views of the cluster's time differ. */
-    static final long KEPT_MICROS = TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME.plusSeconds(10));
+    static final Duration KEPT = Limits.KEY_LIFETIME.plusSeconds(10);
+
+    static final long KEPT_MICROS = TimeUnit.MICROSECONDS.convert(KEPT);
 
     private static final int KEY_BYTES = 36;
     private static final int PENDING_HEAP_BYTES = 200;
@@ -118,7 +121,7 @@ final class KeyTable {
     }
 
     private boolean hasExpired(long row, Now now) {
-        return rows[at(row) + TIMESTAMP] < now.shardMicros() - KEPT_MICROS;
+        return rows[at(row) + TIMESTAMP] < Math.min(now.shardMicros() - KEPT_MICROS, now.keysSinceMicros());
     }
 
     /** Leaves room for half as many again. */

@@ -1,7 +1,6 @@
 package dev.shardlog.log;
 
 import dev.shardlog.runtime.Loop;
-import java.util.function.LongSupplier;
 
 /**
  * The time of one shard's timestamps, which never falls. It is the cluster's time, unless the last timestamp lies ahead
@@ -12,22 +11,22 @@ final class ShardClock {
     private static final int NANOS_FOR_A_SLOW_MICRO = 2000;
 
     private final Loop loop;
-    private final LongSupplier clusterMicros;
+    private final ShardLog.Owner owner;
     private long lastMicros;
     private long lastNs;
 
-    ShardClock(Loop loop, LongSupplier clusterMicros, long lastMicros) {
+    ShardClock(Loop loop, ShardLog.Owner owner, long lastMicros) {
         this.loop = loop;
-        this.clusterMicros = clusterMicros;
+        this.owner = owner;
         this.lastMicros = lastMicros;
         this.lastNs = loop.nowNs();
     }
 
     Now now() {
-        long cluster = clusterMicros.getAsLong();
+        long cluster = owner.nowMicros();
         long slowMicros = (loop.nowNs() - lastNs) / NANOS_FOR_A_SLOW_MICRO;
         lastNs += slowMicros * NANOS_FOR_A_SLOW_MICRO;
         lastMicros = Math.max(cluster, lastMicros + slowMicros);
-        return new Now(cluster, lastMicros);
+        return new Now(cluster, lastMicros, owner.unsteppedMicrosAgo(KeyTable.KEPT));
     }
 }

@@ -55,6 +55,9 @@ public final class ShardLog {
         /** The cluster's time. */
         long nowMicros();
 
+        /** What that time read so long ago, if it has been set since. Otherwise {@link Long#MAX_VALUE}. */
+        long unsteppedMicrosAgo(Duration age);
+
         /** The {@link LogRecord#rules} of what is logged now. */
         int rules();
     }
@@ -104,7 +107,7 @@ public final class ShardLog {
         this.shard = shard;
         this.epoch = epoch;
         this.producers = inheritance.producers;
-        this.clock = new ShardClock(loop, owner::nowMicros, inheritance.timestamp);
+        this.clock = new ShardClock(loop, owner, inheritance.timestamp);
         this.now = clock::now;
         this.stamped = new Now(owner.nowMicros(), inheritance.timestamp);
         this.queue = new WriteQueue(inheritance.end());

@@ -61,16 +61,19 @@ public final class Takeover {
     private final ChainReader reader;
     private final LogTuning tuning;
     private final long nowMicros;
+    private final long keysSinceMicros;
     private final LongConsumer memory;
 
     /** @param memory is told how many bytes the takeover now needs, and throws a transient {@link Failure} if it must wait */
-    public Takeover(Loop loop, Chain chain, ChainReader reader, LogTuning tuning, long nowMicros, LongConsumer memory) {
+    public Takeover(
+            Loop loop, Chain chain, ChainReader reader, LogTuning tuning, ShardLog.Owner owner, LongConsumer memory) {
         this.memory = memory;
         this.loop = loop;
         this.chain = chain;
         this.reader = reader;
         this.tuning = tuning;
-        this.nowMicros = nowMicros;
+        this.nowMicros = owner.nowMicros();
+        this.keysSinceMicros = owner.unsteppedMicrosAgo(KeyTable.KEPT);
     }
 
     /**
@@ -217,7 +220,7 @@ public final class Takeover {
 
     private CompletableFuture<Inheritance> replay(
             Inheritance found, Segment segment, long from, long end, int maxBytes) {
-        found.producers.tidy(from, new Now(nowMicros, Math.max(nowMicros, found.timestamp)));
+        found.producers.tidy(from, new Now(nowMicros, Math.max(nowMicros, found.timestamp), keysSinceMicros));
         found.producers.pack(from, 0);
         memory.accept(found.producers.heapBytes());
         if (from == end) {

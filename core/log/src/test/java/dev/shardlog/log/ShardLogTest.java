@@ -46,8 +46,7 @@ class ShardLogTest implements ShardLog.Owner, Backend {
 
     private ShardLog takeOver() {
         chain = chain.nextEpoch();
-        Takeover.Inheritance found =
-                world.await(new Takeover(node, chain, reader, tuning, nowMicros(), bytes -> {}).run());
+        Takeover.Inheritance found = world.await(new Takeover(node, chain, reader, tuning, this, bytes -> {}).run());
         log = new ShardLog(node, reader, tuning, this, 0, chain.epoch(), found, HERE, null);
         link();
         return log;
@@ -330,5 +329,10 @@ class ShardLogTest implements ShardLog.Owner, Backend {
                     .limit(maxBytes)
                     .toList());
         }
+    }
+
+    @Override
+    public long unsteppedMicrosAgo(Duration age) {
+        return Long.MAX_VALUE;
     }
 }

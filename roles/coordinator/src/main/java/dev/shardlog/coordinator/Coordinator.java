@@ -84,8 +84,7 @@ public final class Coordinator {
         Trimmer trimmer = new Trimmer();
         loop.every(
                 TRIM_EVERY,
-                new Duty(state -> metadata.knowsTime() ? trimmer.plan(state, metadata.nowMicros()) : Optional.empty())
-                        ::run);
+                new Duty(state -> metadata.knowsTime() ? trimmer.plan(state, metadata) : Optional.empty())::run);
     }
 
     private void startWeighing(Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {

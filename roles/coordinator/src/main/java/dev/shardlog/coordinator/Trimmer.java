@@ -3,11 +3,13 @@ package dev.shardlog.coordinator;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,10 +33,14 @@ final class Trimmer {
     private Map<SegmentId, Long> firstSeenMicros = Map.of();
 
     /** The clock only sets how eager this is. The state machine checks the grounds again when it applies the trim. */
-    Optional<Command> plan(ClusterState state, long nowMicros) {
+    Optional<Command> plan(ClusterState state, Metadata clock) {
+        long nowMicros = clock.nowMicros();
+        long expiredMicros = Math.min(
+                state.settings().expiredMicros(nowMicros),
+                clock.unsteppedMicrosAgo(Duration.ofMillis(state.settings().retentionMillis())));
         List<Chain> chains = state.shards().stream().map(Shard::chain).toList();
         Set<Integer> uncovered = SnapshotPointers.uncovered(state);
-        List<SegmentId> keep = firstKept(chains, state.settings().expiredMicros(nowMicros), nowMicros).stream()
+        List<SegmentId> keep = firstKept(chains, expiredMicros, nowMicros).stream()
                 .filter(id -> !uncovered.contains(id.shard()))
                 .filter(id -> {
                     Chain chain = chains.get(id.shard());

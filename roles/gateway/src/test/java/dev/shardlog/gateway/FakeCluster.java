@@ -313,12 +313,12 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
-    public CompletableFuture<?> ping(Address writer, Duration timeout) {
+    public CompletableFuture<List<Integer>> unwritable(Address writer, Duration timeout) {
         return later(true, () -> {
             if (silent.contains(writer.host())) {
                 throw Failure.unknown("no answer in time");
             }
-            return Done.DONE;
+            return List.of();
         });
     }
 

@@ -104,13 +104,7 @@ final class Takeovers {
                 Done.now()
                         .thenCompose(begun -> {
                             claim(owned, owned.wantedBytes);
-                            return new Takeover(
-                                            loop,
-                                            chain,
-                                            chains,
-                                            tuning,
-                                            metadata.nowMicros(),
-                                            bytes -> claim(owned, bytes))
+                            return new Takeover(loop, chain, chains, tuning, events, bytes -> claim(owned, bytes))
                                     .run();
                         })
                         .thenCompose(found ->

@@ -2,6 +2,7 @@ package dev.shardlog.writer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.cluster.AskUnwritable;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
@@ -97,6 +98,7 @@ public final class Writer {
         network.serveInParts(Append.class, intake::append);
         new DetourServer(network, metadata, contacts, presence.name()).serve();
         aliases.serve(network);
+        network.serve(AskUnwritable.class, asked -> completedFuture(silentShards()));
         network.serve(Fetch.class, tails::fetch);
         network.serve(ConfirmTails.class, tails::confirm);
         network.serve(ClaimTails.class, asked -> completedFuture(tails.claim(asked.shards())));
@@ -215,19 +217,21 @@ public final class Writer {
             figures.put(Condition.CANNOT_APPEND, 1L);
         }
         contacts.report(figures);
-        List<Integer> silent = new ArrayList<>();
-        for (OwnedShard shard : shards.all()) {
-            if (shard.progress.isStranded()
-                    || shard.progress.unreleased().compareTo(loop.timings().unwritable()) >= 0) {
-                silent.add(shard.number);
-            }
-        }
+        List<Integer> silent = silentShards();
         List<String> problems = new ArrayList<>(tables.report(figures));
         if (!silent.isEmpty()) {
             problems.add("no backend confirms the writes of shards "
                     + ShardSet.format(silent.stream().sorted().toList()));
         }
         presence.report(new Condition(waitingFor, figures, problems, silent, List.of(), contacts.missed()));
+    }
+
+    private List<Integer> silentShards() {
+        return shards.all().stream()
+                .filter(shard ->
+                        shard.progress.unreleased().compareTo(loop.timings().unwritable()) >= 0)
+                .map(shard -> shard.number)
+                .toList();
     }
 
     /** Names the first shard that waits for each thing. */
@@ -284,6 +288,11 @@ public final class Writer {
         @Override
         public long nowMicros() {
             return metadata.nowMicros();
+        }
+
+        @Override
+        public long unsteppedMicrosAgo(Duration age) {
+            return metadata.unsteppedMicrosAgo(age);
         }
 
         @Override

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ClusterClock;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -127,5 +129,52 @@ class WrongClockTest {
         scene.app.skewClock(Duration.ofHours(5));
         scene.runMillis(2000);
         assertDatedRightly();
+    }
+
+    private void setThreeClocks(Duration offset) {
+        scene.cluster.names(Role.METADATA).forEach(name -> scene.cluster.skewClock(name, offset));
+        scene.runMillis(3000);
+    }
+
+    @Test
+    void aLeapOfTheClustersTimeForgetsNoKeyEarly() {
+        Scene.Call keyed = scene.new Call(ProducerId.claiming(7), 1, 0);
+        Ack claim = keyed.await();
+        setThreeClocks(Duration.ofMinutes(10));
+        assertThat(keyed.await()).isEqualTo(claim);
+
+        scene.call(0).await();
+        setThreeClocks(Duration.ZERO);
+        String owner = scene.owner(0);
+        scene.cluster.node(owner).kill();
+        scene.awaitTakeover(0, owner);
+        assertThat(keyed.await()).isEqualTo(claim);
+    }
+
+    @Test
+    @KnownBug(id = "loss-27", failsWith = "the resend's position")
+    void norDoesAWriterThatHasStartedSinceTheLeap() {
+        Scene.Call keyed = scene.new Call(ProducerId.claiming(7), 1, 0);
+        Ack claim = keyed.await();
+        setThreeClocks(Duration.ofMinutes(10));
+        scene.cluster.names(Role.WRITER).forEach(scene.cluster::reboot);
+
+        List<Ack> again =
+                scene.world.await(scene.router.appendNumbered(keyed.producer, 1, keyed.writes, Duration.ofSeconds(30)));
+        assertThat(again.getFirst().position()).as("the resend's position").isEqualTo(claim.position());
+    }
+
+    @Test
+    void aLeapOfTheClustersTimeShortensNoRetention() {
+        scene.world.await(scene.clients.commit(new SettingsCommand.Configure(null, 30_000L, null, null)));
+        scene.allowCleanup();
+        scene.call(0).await();
+        var last = scene.open(0).id();
+        long beforeNs = scene.world.nowNs();
+        scene.switchTo(OBJECTS);
+        setThreeClocks(Duration.ofDays(2));
+
+        scene.until("cleanup", () -> scene.shard(0).chain().find(last) == null);
+        assertThat(Duration.ofNanos(scene.world.nowNs() - beforeNs).toSeconds()).isBetween(30L, 35L);
     }
 }

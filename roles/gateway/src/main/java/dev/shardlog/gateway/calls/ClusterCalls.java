@@ -33,8 +33,13 @@ public interface ClusterCalls {
     /** Whether a backend has the servers for a new segment. */
     boolean canPlace(String backend);
 
-    /** Completes if a writer answers at all, which needs no metadata. */
-    CompletableFuture<?> ping(Address writer, Duration timeout);
+    /** The shards whose writes a writer does not get confirmed, by its own word. It needs no metadata. */
+    CompletableFuture<List<Integer>> unwritable(Address writer, Duration timeout);
+
+    /** Completes if a writer answers at all. */
+    default CompletableFuture<?> ping(Address writer, Duration timeout) {
+        return unwritable(writer, timeout);
+    }
 
     /** Completes if a writer can append and read on a backend within {@code limit}. */
     CompletableFuture<Preflight.Passed> tryBackend(Address writer, String backend, Duration limit);

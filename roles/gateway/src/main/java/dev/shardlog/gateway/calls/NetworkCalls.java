@@ -3,12 +3,12 @@ package dev.shardlog.gateway.calls;
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.client.Router;
+import dev.shardlog.cluster.AskUnwritable;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Preflight;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.protocol.EndingNames;
-import dev.shardlog.protocol.Routes;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Loop;
@@ -74,8 +74,8 @@ public final class NetworkCalls implements ClusterCalls {
     }
 
     @Override
-    public CompletableFuture<?> ping(Address writer, Duration timeout) {
-        return network.call(writer, new Routes.Lookup(), timeout);
+    public CompletableFuture<List<Integer>> unwritable(Address writer, Duration timeout) {
+        return network.call(writer, new AskUnwritable(), timeout);
     }
 
     @Override

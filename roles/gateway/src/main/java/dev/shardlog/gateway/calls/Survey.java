@@ -3,8 +3,8 @@ package dev.shardlog.gateway.calls;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param confirmed whether the metadata store answered, so that {@code state} is current
  * @param conditions null if the metadata store did not give them
  * @param tails of the shards whose writer confirmed that it takes their writes
- * @param answering the writers that answered a ping, which is sent only when nothing can be confirmed
+ * @param unwritable what each writer that answered has said of its shards. Only those are asked whose word the metadata store
+ *     cannot pass on
  * @param metadataWaits what the metadata members wait for, which is asked only then too
  * @param obstacles for each backend that cannot take writes, why not
  */
@@ -22,7 +23,7 @@ public record Survey(
         boolean confirmed,
         @Nullable Map<String, Condition> conditions,
         Map<Integer, Long> tails,
-        Set<String> answering,
+        Map<String, List<Integer>> unwritable,
         Map<Address, String> metadataWaits,
         Map<String, String> obstacles,
         long atMicros) {}

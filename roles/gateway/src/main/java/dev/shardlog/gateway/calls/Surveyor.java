@@ -19,9 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -97,18 +95,19 @@ public final class Surveyor {
             ClusterState state = synced.orElseGet(metadata::state);
             CompletableFuture<Map<Integer, Long>> tails =
                     tails(state, synced.isPresent() ? state.shardNumbers() : List.of());
-            CompletableFuture<Set<String>> answering =
-                    answering(synced.isPresent() ? List.of() : state.members(Role.WRITER));
+            CompletableFuture<Map<String, List<Integer>>> unwritable = unwritable(state.members(Role.WRITER).stream()
+                    .filter(writer -> synced.isEmpty() || (!writer.up() && ownsShards(state, writer)))
+                    .toList());
             CompletableFuture<Optional<Map<Address, String>>> waits = synced.isPresent()
                     ? completedFuture(Optional.empty())
                     : attempt(METADATA_WAIT, cluster.metadataWaits());
-            return CompletableFuture.allOf(conditions, tails, answering, waits)
+            return CompletableFuture.allOf(conditions, tails, unwritable, waits)
                     .thenApply(done -> new Survey(
                             state,
                             synced.isPresent(),
                             conditions.join().orElse(null),
                             tails.join(),
-                            answering.join(),
+                            unwritable.join(),
                             waits.join().orElse(Map.of()),
                             obstacles(state),
                             nowMicros()));
@@ -134,14 +133,20 @@ public final class Surveyor {
         return obstacles;
     }
 
-    private CompletableFuture<Set<String>> answering(List<Member> writers) {
+    private static boolean ownsShards(ClusterState state, Member writer) {
+        return state.shards().stream().anyMatch(shard -> shard.owner().equals(writer.name()));
+    }
+
+    private CompletableFuture<Map<String, List<Integer>>> unwritable(List<Member> writers) {
         return Futures.all(writers.stream()
                         .map(writer -> attempt(
                                 WRITER_WAIT,
-                                cluster.ping(writer.address(), WRITER_WAIT).thenApply(pong -> writer.name())))
+                                cluster.unwritable(writer.address(), WRITER_WAIT)
+                                        .thenApply(shards -> Map.entry(writer.name(), shards))))
                         .toList())
-                .thenApply(names ->
-                        names.stream().flatMap(Optional::stream).collect(Collectors.toCollection(TreeSet::new)));
+                .thenApply(answers -> answers.stream()
+                        .flatMap(Optional::stream)
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 
     private <T> CompletableFuture<Optional<T>> attempt(Duration limit, CompletableFuture<T> question) {

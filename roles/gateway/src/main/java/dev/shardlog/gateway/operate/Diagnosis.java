@@ -121,6 +121,11 @@ final class Diagnosis {
         if (!unwritable.isEmpty()) {
             reasons.add("no writes are taken by " + describe(unwritable));
         }
+        List<Integer> unheard = shardsWhere(shard -> shard.isOpen() && isUp(shard.owner()) && !hasAnswered(shard));
+        if (!unheard.isEmpty()) {
+            reasons.add(
+                    "this node has no answer from the writer of " + describe(unheard) + "; other nodes may reach it");
+        }
         if (!unsearchable.isEmpty()) {
             reasons.add("no replica answers queries for " + describe(unsearchable));
         }
@@ -184,13 +189,23 @@ final class Diagnosis {
         if (open == null
                 || !shard.isOpen()
                 || condition(shard.owner()).unwritable().contains(shard.number())
+                || survey.unwritable().getOrDefault(shard.owner(), List.of()).contains(shard.number())
                 || survey.obstacles().containsKey(open.backend())
                 || fullBackends.contains(open.backend())) {
             return false;
         }
+        return hasAnswered(shard);
+    }
+
+    private boolean hasAnswered(Shard shard) {
         return survey.confirmed()
                 ? survey.tails().containsKey(shard.number())
-                : survey.answering().contains(shard.owner());
+                : survey.unwritable().containsKey(shard.owner());
+    }
+
+    private boolean isUp(String node) {
+        Member member = state.members().get(node);
+        return member != null && member.up();
     }
 
     private boolean answersQueries(Shard shard) {
