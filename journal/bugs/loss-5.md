@@ -22,7 +22,7 @@ ended short and gave positions again, while green. Brokers that came back empty 
 **A wrong start.** Refusing every address that was ever used would leave two nodes that swap addresses outside for good, and block replacing one of three brokers on its own machine.
 
 **Tests.** `StrangerTest`; the last three of `MembershipTest`; `GateTest.aMemberThatTwoAddressesLeadToCountsOnce` and `aLeaderWhoseAddressHasPassedToAnotherProcessCommitsNothing`;
-`ReplicationTest.aNodeThatTwoAddressesLeadToCountsOnce`. Each failed with its guard taken out. The random simulator does not move addresses.
+`ReplicationTest.aNodeThatTwoAddressesLeadToCountsOnce`. Each failed with its guard taken out. The random simulator [moves addresses](../readings/moves.md) too.
 
 **Cost.** A node that moves to another address joins only once its last run is judged down: up to 2.5 s. Messages between nodes changed. Speed was not measured.
 

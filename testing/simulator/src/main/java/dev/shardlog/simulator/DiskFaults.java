@@ -80,16 +80,32 @@ final class DiskFaults {
     }
 
     private void loseDisk() {
-        stage.withNode("wipe or roll back", dispensable(), name -> {
-            shortOfOne.add(cluster.roleOf(name));
-            cluster.node(name).kill();
-            SimDisk old = oldDisks.remove(name);
-            return () -> cluster.start(name, old == null ? new SimDisk(random) : old);
-        });
+        loseOneOf(cluster.names());
+    }
+
+    /** Unless none of them is dispensable. */
+    void loseOneOf(List<String> among) {
+        stage.withNode(
+                "wipe or roll back",
+                dispensable().stream().filter(among::contains).toList(),
+                name -> {
+                    cluster.node(name).kill();
+                    return giveUp(name);
+                });
+    }
+
+    /** Gives up a dispensable node's disk. The result starts the node on an old or empty one. */
+    Runnable giveUp(String name) {
+        shortOfOne.add(cluster.roleOf(name));
+        SimDisk old = oldDisks.remove(name);
+        return () -> cluster.start(name, old == null ? new SimDisk(random) : old);
     }
 
     private void saveDisk() {
-        String name = stage.pick(withDisks());
+        save(stage.pick(withDisks()));
+    }
+
+    void save(String name) {
         oldDisks.put(name, cluster.node(name).disk().copy());
     }
 

@@ -61,12 +61,22 @@ final class FaultContext {
     void until(String what, int mostMillis, Runnable undo) {
         Duration period = Duration.ofMillis(random.nextInt(mostMillis));
         tell(what + " for " + period.toMillis() + " ms");
-        active++;
+        Runnable end = hold(List.of());
         world.after(period, () -> {
-            active--;
-            lastFaultEndedNs = world.nowNs();
+            end.run();
             undo.run();
         });
+    }
+
+    /** Begins a fault that has these nodes, and returns what ends it. */
+    Runnable hold(List<String> names) {
+        held.addAll(names);
+        active++;
+        return () -> {
+            names.forEach(held::remove);
+            active--;
+            lastFaultEndedNs = world.nowNs();
+        };
     }
 
     void commit(Command command) {

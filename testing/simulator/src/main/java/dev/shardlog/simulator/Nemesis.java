@@ -26,7 +26,8 @@ public final class Nemesis {
     private final FleetChanges fleet;
     private final List<Runnable> faults;
 
-    public Nemesis(SimCluster cluster, Clients clients) {
+    /** @param moves whether addresses change hands too, and the metadata members change */
+    public Nemesis(SimCluster cluster, Clients clients, boolean moves) {
         this.cluster = cluster;
         this.world = cluster.world();
         this.random = world.random();
@@ -47,6 +48,10 @@ public final class Nemesis {
                 .filter(fault -> random.nextInt(4) > 0)
                 .toList());
         faults.add(orders::order);
+        if (moves) {
+            faults.addAll(new AddressChanges(stage, disks).all());
+            faults.addAll(new MemberChanges(stage, disks).all());
+        }
     }
 
     /** Runs faults for a period, then waits until each has been undone. */
@@ -70,7 +75,7 @@ public final class Nemesis {
     public void doTheWorst() {
         cluster.turnOffRemoved();
         disks.allIsWhole();
-        String wiped = stage.pick(disks.dispensable());
+        String wiped = disks.dispensable().isEmpty() ? "nobody" : stage.pick(disks.dispensable());
         stage.tell("cut all power, and wipe " + wiped);
         cluster.names().forEach(name -> cluster.node(name).kill());
         for (String name : cluster.names()) {

@@ -74,6 +74,7 @@ public final class SimCluster {
     private final Map<String, Running> processes = new TreeMap<>();
     private final Map<String, Condition> conditions = new TreeMap<>();
     private final Map<String, String> backendOf = new HashMap<>();
+    private final Map<String, Address> addresses = new HashMap<>();
     private final Map<String, Seen> seenVersions = new HashMap<>();
     private final Map<String, Duration> skews = new HashMap<>();
     private final Map<String, Gateway> gateways = new HashMap<>();
@@ -143,11 +144,38 @@ public final class SimCluster {
 
     /** Starts a node that the cluster has never heard of, and returns its name. Only a server has a backend. */
     public String add(Role role, String backend) {
-        String name = role.label() + "-" + (processes.size() + 1);
+        String name = nextName(role);
         roles.put(name, role);
         backendOf.put(name, backend);
         start(name, new SimDisk(world.random()));
         return name;
+    }
+
+    /** As {@link #add(Role)}, at an address that another node has had. */
+    public String addAt(Role role, Address address) {
+        move(nextName(role), address);
+        return add(role);
+    }
+
+    private String nextName(Role role) {
+        return role.label() + "-" + (processes.size() + 1);
+    }
+
+    /** Gives a node that does not run, and is no metadata member, another address. */
+    public void move(String name, Address address) {
+        addresses.put(name, address);
+        world.wires().redirect(address.host(), name);
+    }
+
+    public Address addressOf(String name) {
+        return addresses.getOrDefault(name, World.addressOf(name));
+    }
+
+    /** Restarts the metadata members together on a list that they have had, each with its last disk. */
+    public void restoreMembers(List<String> earlier) {
+        names(Role.METADATA).stream().filter(name -> !earlier.contains(name)).forEach(this::turnOff);
+        earlier.forEach(name -> roles.put(name, Role.METADATA));
+        relistMembers(List.of(), 0);
     }
 
     /** Restarts the metadata members together on another list: without those dropped, and with some new ones. */
@@ -191,7 +219,7 @@ public final class SimCluster {
         Role role = roleOf(name);
         String backend = backendOf.getOrDefault(name, usualBackend(role));
         node.skewClock(skews.getOrDefault(name, Duration.ZERO));
-        Member self = new Member(name, role, zoneOf(name), backend, node.address(), "", 0, Registry.Liveness.UP);
+        Member self = new Member(name, role, zoneOf(name), backend, addressOf(name), "", 0, Registry.Liveness.UP);
         MetadataClient metadata = process.metadata();
         metadata.testifyAs(name, seenVersions.getOrDefault(name, Seen.NOTHING));
         metadata.onChange(() -> seenVersions.merge(

@@ -19,6 +19,9 @@ public final class Simulation {
      */
     public record Summary(long trace, int writes, int segments, int faults, boolean waits) {}
 
+    /** From this seed on, addresses also change hands, and the metadata members change. */
+    public static final long FIRST_WITH_MOVES = 1_000_000_000;
+
     private static final Duration FAULTS_FOR = Duration.ofSeconds(8);
 
     private static final List<Duration> RETENTIONS = List.of(
@@ -77,7 +80,7 @@ public final class Simulation {
             cluster.bucket().setListingLag(Duration.ZERO, Duration.ofSeconds(random.nextInt(3) * 5L));
             cluster.awaitGreen();
             Clients clients = new Clients(cluster);
-            Nemesis nemesis = new Nemesis(cluster, clients);
+            Nemesis nemesis = new Nemesis(cluster, clients, seed >= FIRST_WITH_MOVES);
             story = nemesis.story();
             boolean waits = false;
             try {

@@ -20,8 +20,17 @@ class SimulationTest {
         assertThat(runs).filteredOn(Simulation.Summary::waits).hasSizeLessThan(SEEDS / 100);
     }
 
+    @Test
+    void soDoThoseInWhichAddressesAndMembersChange() {
+        assertThat(LongStream.range(0, 40)
+                        .parallel()
+                        .mapToObj(nth -> Simulation.run(Simulation.FIRST_WITH_MOVES + nth)))
+                .filteredOn(Simulation.Summary::waits)
+                .hasSizeLessThan(2);
+    }
+
     @ParameterizedTest
-    @ValueSource(longs = {3, 16, 41})
+    @ValueSource(longs = {3, 16, 41, Simulation.FIRST_WITH_MOVES})
     void aSeedReplays(long seed) {
         assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed));
     }
