@@ -36,8 +36,8 @@ The present layout of a checkpoint is pinned by its bytes.
 
 - A producer that a shard has forgotten while its write is in doubt fails, and so does an HTTP one that cannot be told from its neighbours. With 48 producers to a shard, a new one for each call of half the
   pipelines and three times the clock faults, 36 of seeds 20000 to 20299 failed. In 24 a Java producer had expired so. In 11 an `_append` was refused; we did not read those statuses. In one a drop was logged twice, which indexers ignore.
-- An id under a misdated watermark is no longer refused once its date has come.
+- An id under a misdated watermark is no longer refused once its date has come: [loss-28](../bugs/loss-28.md).
 - A pipeline that renumbers just before a takeover runs out of patience if the new owner still knows it.
 - A takeover's checkpoints are not paced, and it may replay 16 times their size.
 - With a retention of seconds, each roll writes the whole table of keys again.
-- We did not find why health was only yellow while a shard took no write under one-way cuts.
+- We did not find why health was only yellow while a shard took no write under one-way cuts. That became [wrong-29](../bugs/wrong-29.md).

@@ -21,6 +21,5 @@ Suspicions that readings had left untried. Each was forced in the simulator or a
 | Suspicion | Result |
 |---|---|
 | A rejection's reason shows stored values to a `write` token | It did, for `add`: [crash-10](../bugs/crash-10.md) |
-| `add` brings back an old token or key | Read, not run. It copies the secrets of the node that it is modelled on, and signs with the folder's `ca.key`. A folder that the operator left out of a change passes its old ones on, and nothing checks that. Unchanged |
-| A `read` token stops cleanup with a consumer; a node that is cut off takes a revoked token | Read, not run. The manual says both, health names the consumer, and an operator can drop it. Unchanged |
-| A read of a position that never existed holds a takeover | Only with two brokers declared lost, until the shard's owner restarts. `TwoBrokersLostTest` shows it. Unchanged |
+
+The other guards have [been run since](suspected-in-metadata.md).

@@ -10,6 +10,7 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -293,6 +294,17 @@ class ProducerTableTest {
                         .forgotten())
                 .isTrue();
         assertThat(offer(entry(new ProducerId(nowMicros + 2_000_000, 1), 1, 0))).isEqualTo(FRESH);
+    }
+
+    /** By then a right clock gives the same date to new producers. */
+    @Test
+    @KnownBug(id = "loss-28", failsWith = "a resend of a forgotten producer")
+    void aForgottenProducerThatTheWrongClockIssuedIsStillRefusedOnceItsDateHasCome() {
+        restoreMisdated();
+        nowMicros += 2 * DAY;
+        assertThat(offer(entry(new ProducerId(2 * DAY, 1), 1, 0)))
+                .as("a resend of a forgotten producer")
+                .isEqualTo(EXPIRED);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.Role;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Fate;
@@ -12,6 +13,7 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -243,5 +245,21 @@ class TakeoverTest {
         assertThat(scene.call(0).await().position()).isEqualTo(2);
         scene.cluster.node(old).resume();
         assertThat(scene.verify()).isEqualTo(3);
+    }
+
+    /** Only that backend can tell that the segment is empty. */
+    @Test
+    @KnownBug(id = "hang-27", failsWith = "a takeover")
+    void anEmptyAnnouncedSegmentOnADeadBackendHoldsNoTakeover() {
+        Announced at = Announced.on(BROKERS, OBJECTS);
+        Scene scene = at.scene();
+        assertThat(at.segment().backend()).isEqualTo(OBJECTS);
+        scene.cluster.node(at.heir()).kill();
+        scene.cluster
+                .names(Role.OBJECT_LOG)
+                .forEach(name -> scene.cluster.node(name).kill());
+        at.seals().lift();
+
+        scene.awaitTakeover(0, at.heir());
     }
 }
