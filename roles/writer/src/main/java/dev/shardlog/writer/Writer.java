@@ -228,7 +228,8 @@ public final class Writer {
 
     private List<Integer> silentShards() {
         return shards.all().stream()
-                .filter(shard -> shard.progress.isStranded() || shard.progress.unreleased().compareTo(loop.timings().unwritable()) >= 0)
+                .filter(shard -> shard.progress.isStranded()
+                        || shard.progress.unreleased().compareTo(loop.timings().unwritable()) >= 0)
                 .map(shard -> shard.number)
                 .toList();
     }
