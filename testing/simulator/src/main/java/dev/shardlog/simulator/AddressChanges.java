@@ -5,7 +5,6 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.util.List;
-import java.util.random.RandomGenerator;
 
 /** Addresses change hands: two nodes swap theirs, or a new node listens where a stopped one did. */
 final class AddressChanges {
@@ -14,14 +13,12 @@ final class AddressChanges {
     private final FaultContext stage;
     private final DiskFaults disks;
     private final SimCluster cluster;
-    private final RandomGenerator random;
     private int spareAddresses;
 
     AddressChanges(FaultContext stage, DiskFaults disks) {
         this.stage = stage;
         this.disks = disks;
         this.cluster = stage.cluster;
-        this.random = cluster.world().random();
     }
 
     List<Runnable> all() {
