@@ -6,6 +6,8 @@
 
 **Fix.** Both timeouts also allow for sending at 1 Mbit/s: the first for the oldest open message to that writer, and the second for all that is unanswered.
 
+**What it broke.** A tester, a model, found that this allowance outlasted a producer's patience, by 8 s for each MB. The patience is now looked at after each timeout (`theTimeThatIsAllowedForSendingDoesNotOutlastThePatience`).
+
 **Test.** `BacklogTest.whatANarrowLinkIsStillCarryingIsNotSentAgain`.
 
 **Cost.** A lost message of 1 MiB is resent after 11 s and not 3, unless its connection breaks, its shard moves or a detour is found first.

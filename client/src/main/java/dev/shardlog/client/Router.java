@@ -111,10 +111,17 @@ public final class Router {
             long leftNs =
                     timeout.toNanos() + SENDING_NS_PER_BYTE * oldest.bytes - (loop.nowNs() - window.movedUpNs(sentNs));
             if (leftNs > 0) {
-                timer = loop.schedule(Duration.ofNanos(leftNs), this::timeOut);
+                timer = loop.schedule(Duration.ofNanos(Math.min(leftNs, timeout.toNanos())), this::timeOut);
+                unanswered().stream()
+                        .filter(attempt -> attempt.lane().isOutOfPatience(attempt.shipment()))
+                        .forEach(attempt -> attempt.lane().failed(attempt, lateness()));
             } else {
-                finish(Failure.unknown(writer + " did not answer in time"));
+                finish(lateness());
             }
+        }
+
+        Failure lateness() {
+            return Failure.unknown(writer + " did not answer in time");
         }
 
         /** An answer that comes after the timeout still saves a resend. */

@@ -242,7 +242,7 @@ final class ShardQueue {
             flow.listener.refused(shipment, cause);
         } else if (!cause.isTransient() || (!flow.waitsForRoom && cause.kind() == Failure.Kind.OVERLOADED)) {
             flow.fail(cause);
-        } else if (loop.hasElapsed(shipment.queuedNs, options.patience())) {
+        } else if (isOutOfPatience(shipment)) {
             flow.fail(Failure.unknown("gave up after " + options.patience().toSeconds() + " s: " + cause.getMessage()));
         } else {
             goBack();
@@ -252,6 +252,10 @@ final class ShardQueue {
             pause = loop.schedule(Duration.ofNanos(pauseNs), this::resume);
             router.paused(this);
         }
+    }
+
+    boolean isOutOfPatience(PendingEntry shipment) {
+        return loop.hasElapsed(shipment.queuedNs, flow.options.patience());
     }
 
     /** Sends everything again at once, as for a new owner, which has none of it in hand. */

@@ -79,6 +79,22 @@ class BacklogTest {
         assertThat(producer.attempts()).isEqualTo(8000);
     }
 
+    @Test
+    void theTimeThatIsAllowedForSendingDoesNotOutlastThePatience() {
+        writer.network().serve(Append.class, append -> new CompletableFuture<>());
+        Router router =
+                new Router(app, app.network(), new Routes(1, List.of(writer.address()), new int[1], new int[1]));
+        CompletableFuture<List<Ack>> acks = new Producer(
+                        app, router, ProducerOptions.DEFAULT.withPatience(Duration.ofSeconds(5)))
+                .append(IntStream.range(0, 2000)
+                        .mapToObj(write -> Write.upsert("items", "id-" + write, DOC))
+                        .toList());
+        world.runFor(Duration.ofSeconds(4));
+        assertThat(acks).isNotDone();
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(acks).isCompletedExceptionally();
+    }
+
     /** Takes the bytes at a steady rate, resends included. */
     private CompletableFuture<Append.Answers> logInTurn(Append append) {
         List<Entry> entries = Entry.split(append.entries(), 0, append.entries().length);
