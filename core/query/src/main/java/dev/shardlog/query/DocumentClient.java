@@ -69,29 +69,49 @@ public final class DocumentClient {
      */
     public <T> CompletableFuture<T> read(Function<Reader, CompletableFuture<T>> request) {
         return access.begin()
-                .thenCompose(ready -> access.persist(() -> access.metadata
-                        .sync()
-                        .thenCompose(state -> request.apply((name, id) -> get(state, name, id)))));
+                .thenCompose(ready -> access.persist(
+                        () -> access.metadata.sync().thenCompose(state -> request.apply(new Attempt(state)))));
     }
 
-    private CompletableFuture<Got> get(ClusterState state, String name, String id) {
-        return completedFuture(name)
-                .thenApply(asked -> {
-                    WriteRules.checkIndex(asked);
-                    return Names.onlyIndex(state, asked);
-                })
-                .thenCompose(index -> gets.get(Names.presentScope(state, index), id)
-                        .thenCompose(found -> found.indexExists()
-                                ? completedFuture(new Got(index, found.document()))
-                                : explainAbsence(name, index)));
-    }
+    /** One attempt at a request, by one state. */
+    private final class Attempt implements Reader {
+        private final ClusterState state;
+        private @Nullable CompletableFuture<Done> applied;
 
-    /** Either there is no such name, or it stands for another index or generation by now, or its index is very new. */
-    private CompletableFuture<Got> explainAbsence(String name, String index) {
-        return access.metadata.sync().thenApply(state -> {
-            var _ = access.mappings.resolve(state, name);
-            throw Failure.retryable("the replica that was asked has no index [" + index + "]");
-        });
+        Attempt(ClusterState state) {
+            this.state = state;
+        }
+
+        @Override
+        public CompletableFuture<Got> get(String name, String id) {
+            return completedFuture(name)
+                    .thenApply(asked -> {
+                        WriteRules.checkIndex(asked);
+                        return Names.onlyIndex(state, asked);
+                    })
+                    .thenCompose(index -> gets.get(Names.presentScope(state, index), id)
+                            .thenCompose(found -> found.indexExists()
+                                    ? completedFuture(new Got(index, found.document()))
+                                    : explainAbsence(name, index)));
+        }
+
+        /** Either there is no such name, or it stands for another index or generation by now, or its index is very new. */
+        private CompletableFuture<Got> explainAbsence(String name, String index) {
+            return (Names.isIndex(state, index) ? Done.now() : applied())
+                    .thenCompose(ready -> access.metadata.sync())
+                    .thenApply(latest -> {
+                        var _ = access.mappings.resolve(latest, name);
+                        throw Failure.retryable("the replica that was asked has no index [" + index + "]");
+                    });
+        }
+
+        /** An acknowledged write to another shard may be about to make the index. */
+        private CompletableFuture<Done> applied() {
+            if (applied == null) {
+                applied = awaitApplied();
+            }
+            return applied;
+        }
     }
 
     /** The latest state that this node has. It fails if the cluster keeps no documents. */

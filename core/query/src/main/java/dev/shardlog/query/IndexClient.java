@@ -2,6 +2,7 @@ package dev.shardlog.query;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -159,7 +161,7 @@ public final class IndexClient {
 
     /** {@code GET /INDEX}. */
     public CompletableFuture<JsonReply> describe(String expression) {
-        return access.read(expression, (state, indexes) -> {
+        return read(expression, (state, indexes) -> {
             Map<String, ObjectNode> aliases = AliasJson.render(state, List.of("*"));
             return byIndex(indexes, (mapping, json) -> {
                 json.set("aliases", aliases.getOrDefault(mapping.name(), Json.object()));
@@ -175,9 +177,20 @@ public final class IndexClient {
         });
     }
 
+    /** An acknowledged write creates its index only when it is applied, so it waits for that before it says that one is missing. */
+    private <T> CompletableFuture<T> read(String expression, BiFunction<ClusterState, List<Mapping>, T> answer) {
+        return access.read(expression, answer).exceptionallyCompose(error -> {
+            if (Failure.of(error).kind() != Failure.Kind.NOT_FOUND) {
+                return failedFuture(error);
+            }
+            return (expression.contains(",") ? documents.awaitApplied() : earlier.await(expression))
+                    .thenCompose(applied -> access.read(expression, answer));
+        });
+    }
+
     /** {@code GET /INDEX/_mapping}. */
     public CompletableFuture<JsonReply> mapping(String expression) {
-        return access.read(
+        return read(
                 expression,
                 (state, indexes) ->
                         byIndex(indexes, (mapping, json) -> json.set("mappings", MappingJson.render(mapping))));
@@ -290,7 +303,7 @@ public final class IndexClient {
     /** {@code GET /INDEX/_alias/NAME}. Without names, indexes that have no alias are listed too. */
     public CompletableFuture<JsonReply> aliases(String expression, @Nullable String names) {
         String list = requireNonNullElse(names, "*");
-        return access.read(expression, Map::entry)
+        return read(expression, Map::entry)
                 .thenCompose(read -> access.names
                         .run(read.getKey(), list, () -> AliasJson.render(read.getKey(), Names.parts(list)))
                         .thenApply(aliases -> listAliases(read.getValue(), aliases, names)));

@@ -124,6 +124,28 @@ class NameChangesTest {
         assertThat(count("shop")).isEqualTo(WRITES);
     }
 
+    @ParameterizedTest
+    @CsvSource({"GET /sale", "GET /sale/_mapping", "'GET /blue,sale/_alias'", "GET /sale/_doc/ABSENT"})
+    void noReadDeniesTheIndexOfAWriteThatIsAcknowledgedAndNotApplied(String route) {
+        String absent = firstId(id -> Write.shardOf("sale", id, 4) != Write.shardOf("sale", "id-0", 4));
+        Wires.Rule slow = world.wires()
+                .hold(message -> message.from().startsWith("indexer")
+                        && message.request() instanceof MetadataProtocol.CommitCommand);
+        world.await(write("sale", 1));
+        CompletableFuture<Http.Answer> read = send(GATEWAY, route.replace("ABSENT", absent));
+        world.runFor(MOMENT);
+        slow.lift();
+
+        assertThat(world.await(read).json().has("error")).as("%s", read.join()).isFalse();
+    }
+
+    @Test
+    void anIndexThatNoWriteHasIsMissingEvenWithoutIndexers() {
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
+        world.await(write("blue", WRITES));
+        assertThat(world.await(send(GATEWAY, "GET /sale")).status()).isEqualTo(404);
+    }
+
     @Test
     void aWriterThatHasNotHeardOfARemovalLogsNothingFromASenderThatHas() {
         Wires.Rule deaf = holdMetadataFrom("writer-2");
