@@ -15,6 +15,7 @@ import dev.shardlog.query.model.Query;
 import dev.shardlog.query.model.QueryParser;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
+import dev.shardlog.query.model.SourceFiltering;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.stream.Stream;
@@ -136,7 +137,7 @@ class RequestsTest {
             """)
     void aSourceFilterReachesIntoArraysAndDottedNames(String filter, String kept) {
         byte[] source = "{\"a\": [{\"x\": 1.50, \"y\": 2}, {\"y\": 3}, 7], \"b.c\": null}".getBytes(UTF_8);
-        assertThat(requireNonNull(SourceFilter.parse(json(filter))).apply(source))
+        assertThat(new SourceFiltering().apply(requireNonNull(SourceFilter.parse(json(filter))), source))
                 .asString(UTF_8)
                 .isEqualTo(kept);
     }

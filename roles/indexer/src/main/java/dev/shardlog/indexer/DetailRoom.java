@@ -4,6 +4,7 @@ import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.query.Bugs;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.SourceFilter;
+import dev.shardlog.query.model.SourceFiltering;
 import dev.shardlog.runtime.Worker;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -16,6 +17,7 @@ final class DetailRoom {
     private final boolean filtered;
     private final long roomBytes;
     private final AtomicLong left;
+    private final SourceFiltering filtering = new SourceFiltering();
 
     /** Costly filters run here, where they hold up no write. */
     final Worker filterLane;
@@ -64,9 +66,9 @@ final class DetailRoom {
         return new Outcome(outcome.kind(), outcome.version(), outcome.seqNo(), kept ? detail : Outcome.NO_DETAIL);
     }
 
-    private static byte[] narrow(byte[] source, SourceFilter filter) {
+    private byte[] narrow(byte[] source, SourceFilter filter) {
         try {
-            return filter.apply(source);
+            return filtering.apply(filter, source);
         } catch (RuntimeException unreadable) {
             var _ = Bugs.contain("filtering a source", unreadable);
             return Outcome.NO_DETAIL;

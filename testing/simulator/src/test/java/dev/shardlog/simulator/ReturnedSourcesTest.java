@@ -47,12 +47,15 @@ class ReturnedSourcesTest {
         JsonNode items = updates("true");
         for (int n = 1; n <= UPDATES; n++) {
             JsonNode item = items.get(n - 1).get("update");
-            if (item.get("status").intValue() == 200) {
+            assertThat(item.get("status").intValue()).isEqualTo(200);
+            assertThat(item.get("result").asString()).isEqualTo("updated");
+            assertThat(item.get("_version").intValue()).isEqualTo(1 + n);
+            if (item.get("get").has("_source")) {
                 assertThat(item.at("/get/_source/n").intValue()).isEqualTo(n);
             } else {
-                assertThat(item.at("/error/reason").asString()).contains("is applied", "[_source] is left out");
+                assertThat(item.at("/get/error/reason").asString()).contains("is applied", "[_source] is left out");
             }
         }
-        assertThat(items.findValuesAsString("status")).containsOnly("200", "500");
+        assertThat(items.findValues("_source")).hasSizeBetween(1, UPDATES - 1);
     }
 }

@@ -1,6 +1,7 @@
 package dev.shardlog.index.search;
 
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.model.SourceFiltering;
 import dev.shardlog.runtime.Failure;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -10,6 +11,8 @@ public final class Budget {
 
     /** A step is visiting a document or reading a value. Counting them bounds the time without a clock. */
     private static final long MAX_STEPS = 200_000_000;
+
+    final SourceFiltering filtering = new SourceFiltering();
 
     private final SearchMemory.Reservation memory;
     private final long mostAnswerBytes;

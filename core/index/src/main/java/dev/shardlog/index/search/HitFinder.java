@@ -86,7 +86,7 @@ final class HitFinder {
         }
         Documents documents = hit.segment().leaf().documents();
         Document whole = filter == null ? documents.withoutSource(hit.doc()) : documents.read(hit.doc());
-        byte[] source = filter == null ? whole.source() : filter.apply(whole.source());
+        byte[] source = filter == null ? whole.source() : budget.filtering.apply(filter, whole.source());
         List<Key> keys = List.copyOf(hit.keys().subList(0, search.sort().size()));
         long bytes = HIT_BYTES + 2L * whole.id().length() + source.length;
         for (Key key : keys) {

@@ -11,6 +11,7 @@ import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.query.DocumentClient;
 import dev.shardlog.query.model.SourceFilter;
+import dev.shardlog.query.model.SourceFiltering;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,12 @@ import tools.jackson.core.JsonGenerator;
 /** Words the answers about documents as OpenSearch does. */
 final class DocumentJson {
     private static final int ITEM_BYTES = 200;
+
+    /** A document's size is not known before its write is logged. The write stands, so its status must not invite a resend. */
+    private static final ApiError.Cause SOURCE_LEFT_OUT = new ApiError.Cause(
+            "content_too_long_exception",
+            "the update is applied, but its [_source] is left out, since the documents that this request returns, or those of"
+                    + " all that are open, pass a limit; get the document");
 
     /**
      * What all the items of one answer share.
@@ -88,13 +95,17 @@ final class DocumentJson {
             out.writeObjectPropertyStart("get");
             putSeqNo(outcome.seqNo(), out);
             out.writeBooleanProperty("found", true);
-            putSource(outcome.detail(), out);
+            if (outcome.detail().length > 0) {
+                putSource(outcome.detail(), out);
+            } else {
+                out.writePOJOProperty("error", SOURCE_LEFT_OUT);
+            }
             out.writeEndObject();
         }
     }
 
     /** The members of a get's answer. */
-    static void got(DocumentClient.Got got, String id, @Nullable SourceFilter source, JsonGenerator out) {
+    static void got(DocumentClient.Got got, String id, @Nullable SourceFilter source, SourceFiltering filtering, JsonGenerator out) {
         Document document = got.document();
         out.writeStringProperty("_index", got.index()).writeStringProperty("_id", id);
         if (document != null) {
@@ -103,7 +114,7 @@ final class DocumentJson {
         }
         out.writeBooleanProperty("found", document != null);
         if (document != null && source != null) {
-            putSource(source.apply(document.source()), out);
+            putSource(filtering.apply(source, document.source()), out);
         }
     }
 

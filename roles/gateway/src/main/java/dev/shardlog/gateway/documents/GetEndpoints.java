@@ -15,6 +15,7 @@ import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.query.DocumentClient;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
+import dev.shardlog.query.model.SourceFiltering;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Offload;
@@ -22,7 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +44,12 @@ public final class GetEndpoints {
 
     private record Wanted(String name, String id, @Nullable SourceFilter source) {}
 
-    /** One document's part of an answer. */
-    private record Answer(int bytes, Consumer<JsonGenerator> members) {}
+    /**
+     * One document's part of an answer.
+     *
+     * @param costly whether its filter is no work for the loop, however small the document
+     */
+    private record Answer(int bytes, boolean costly, BiConsumer<SourceFiltering, JsonGenerator> members) {}
 
     private final DocumentClient documents;
     private final Offload offload;
@@ -70,7 +75,11 @@ public final class GetEndpoints {
             Answer answer = answer(wanted, got);
             return write(
                     answer.bytes(),
-                    () -> DocumentJson.reply(got.document() == null ? 404 : 200, answer.bytes(), answer.members()));
+                    answer.costly(),
+                    () -> DocumentJson.reply(
+                            got.document() == null ? 404 : 200,
+                            answer.bytes(),
+                            out -> answer.members().accept(new SourceFiltering(), out)));
         });
     }
 
@@ -85,20 +94,24 @@ public final class GetEndpoints {
             if (document == null) {
                 throw new Failure(Failure.Kind.NOT_FOUND, "Document not found [" + got.index() + "]/[" + id + "]");
             }
-            return write(document.source().length, () -> Replies.json(200, filter.apply(document.source())));
+            return write(document.source().length, !filter.costsLittle(), () -> Replies.json(200, new SourceFiltering().apply(filter, document.source())));
         });
     }
 
-    private CompletableFuture<Reply> write(int bytes, Supplier<Reply> reply) {
+    private CompletableFuture<Reply> write(int bytes, boolean costly, Supplier<Reply> reply) {
         return documents.memory().during(memory -> {
             memory.add(COPIES * bytes);
-            return offload.run(bytes, reply);
+            return render(bytes, costly, reply);
         });
+    }
+
+    private CompletableFuture<Reply> render(int bytes, boolean costly, Supplier<Reply> reply) {
+        return costly ? offload.run(reply) : offload.run(bytes, reply);
     }
 
     private static Answer answer(Wanted wanted, DocumentClient.Got got) {
         int bytes = ANSWER_BYTES + (got.document() == null ? 0 : got.document().source().length);
-        return new Answer(bytes, out -> DocumentJson.got(got, wanted.id(), wanted.source(), out));
+        return new Answer(bytes, wanted.source() != null && !wanted.source().costsLittle(), (filtering, out) -> DocumentJson.got(got, wanted.id(), wanted.source(), filtering, out));
     }
 
     private CompletableFuture<Reply> getMany(ApiCall call) {
@@ -128,12 +141,14 @@ public final class GetEndpoints {
 
     private CompletableFuture<Reply> writeAll(List<Answer> answers) {
         int bytes = answers.stream().mapToInt(Answer::bytes).sum();
-        return offload.run(
+        SourceFiltering filtering = new SourceFiltering();
+        return render(
                 bytes,
+                answers.stream().anyMatch(Answer::costly),
                 () -> DocumentJson.reply(200, bytes, out -> {
                     out.writeArrayPropertyStart("docs");
                     answers.forEach(answer -> {
-                        answer.members().accept(out.writeStartObject());
+                        answer.members().accept(filtering, out.writeStartObject());
                         out.writeEndObject();
                     });
                     out.writeEndArray();
@@ -181,7 +196,8 @@ public final class GetEndpoints {
         }
         return new Answer(
                 ANSWER_BYTES,
-                out -> out.writeStringProperty("_index", wanted.name())
+                false,
+                (filtering, out) -> out.writeStringProperty("_index", wanted.name())
                         .writeStringProperty("_id", wanted.id())
                         .writePOJOProperty("error", ApiError.of(failure).error()));
     }

@@ -85,15 +85,6 @@ final class Item {
     /** Null if a write that was applied got all else that its request asked for. */
     private @Nullable ApiError whyIncomplete(Ack at) {
         String applied = "the write is applied, at position " + at.position() + " of shard " + at.shard();
-        if (action.source() != null && outcome.detail().length == 0) {
-            // A resend would meet the same limit.
-            return ApiError.of(
-                    500,
-                    ApiError.of(Failure.unknown(applied)).error().type(),
-                    applied
-                            + ", but its [_source] is left out, since the documents that this request returns, or those of all"
-                            + " that are open, pass a limit; ask for it in fewer updates at once");
-        }
         return unrefreshed
                 ? unknown(applied + ", but the metadata did not store its refresh in time, so a search may miss it")
                 : null;
