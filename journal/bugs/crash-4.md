@@ -14,7 +14,7 @@
 | A full disk | The scrubber's timer kept each closed replica for minutes. It lets go |
 | Budgets that added up to two heaps, and the gateway's to another | Each keeps its limit, and all share a `HeapPool` of two thirds of the heap. Caches shrink, requests get 429, applying waits, and changes make way for fields |
 
-No wait is for memory that only the waiter could free: every user has a floor, merges wait for nothing, and a refresh that does not fit runs alone.
+No wait is for memory that only the waiter could free: every user has a floor, merges wait only for other jobs, and a refresh that does not fit runs alone.
 
 **Wrong guesses.** Having writes wait until a merge frees the columns: the next few load them again, so a large catalog would stall. A pool of three quarters: the serial collector's old generation is two thirds,
 and it took a third of the node's time. Compacting fields only when a batch is refused: 60,000 fields then stayed at 166,000 copies, and squeezed all else.
@@ -28,13 +28,44 @@ With the fix it lived, and caught up, at 512 MB (serial collector) and at 1 GB (
 **Cost.** Changes have 30% of the heap in place of a third, and less beside many fields; past that, one costs what new text does. On a busy indexer with a small heap, large requests get 429 sooner.
 Pages of the log are half as large. Speed was not measured.
 
-**Left.** An indexer opens its own files whatever their fields, so it should not be restarted with a much smaller heap. The pool goes by estimates, and the last third of the heap is for what it does not count: a merge's copy of one column, terms' indexes, snapshots in transit and idle connections.
-The pool can be overdrawn, since merges, HTTP bodies, one bulk and one document of 90,000 fields do not wait for it. The indexer's own part of that is less than the heap. With its gateway's,
-it is more: fields at their limit, a wide merge and full HTTP buffers at one moment could still be too much.
+## Many fields
 
-**Open in part.** Two testers, both models, judged the pool's tests less strict than the sum of the limits that they replaced. So that sum stays, as `IndexerMemoryTest.anIndexersLimitsAddUpToLessThanItsHeap`, and is expected to fail.
+**How it showed.** A later tester, a model, sent 2,700 small documents with 3,000 dynamic strings in each of 18 indexes to two indexers of 256 MB. One ran out of heap in about half of the runs, with no fault.
 
-**Still seen, and not traced.** A later tester, a model, sent 2,700 small documents with 3,000 dynamic strings in each of 18 indexes to two indexers of 256 MB. One ran out of heap over a minute after the last write,
-in two runs of four with four partitions, and once with one partition while a split waited. No write was lost. So the split's guard holds, and was not the whole cause of the deaths that led to it.
-The logs show the copies changing their source of segments every few seconds. The tester's guess is that a peer's segments take the room that is kept for a merge, while set-aside indexes are brought back into the same room.
-No test forces that order; the sum above only shows that nothing rules such a death out.
+**Traced.** With the tester's serial collector the fixer had no death in nine runs. With ZGC, which larger indexers use, the first run died, and its heap dump had:
+
+| | MB | What the budget knew of it |
+|---|---|---|
+| 53,000 fields in segments | 77 | All |
+| A batch of 13,000 fields | 63 | 39, since a batch costs 5 KB a field and not 3 |
+| Three merges of different partitions | 54 | Nothing. Room was kept for one, and only those of over 8,000 fields took turns |
+| The mappings | 20 | Nothing |
+| An idle indexer | 21 | Nothing |
+
+The tester's guess, that a peer's segments took a merge's room, was not in that dump. It could happen all the same: a follower looked at its memory only after installing.
+
+**Fix.** Every way to more fields asks `FieldMemory` first, and it counts every segment that is open, not only those that are searched.
+
+| Way | Now |
+|---|---|
+| Merges and reliefs | All partitions' share the room. The widest fits once the others are done, and narrow ones fit beside it |
+| A batch | It counts 5 KB a field. A node with few fields no longer takes one of any width |
+| A leader's segment | An offer says how many fields it has. A copy leaves what does not fit, and builds its own while it is nearly full |
+| Merged segments that are still held | They count. A full node stops offering them, and the last checkpoint no longer keeps them on the heap |
+| Mappings, and the idle node | They come off the budget |
+| Its own files, after a restart with a smaller heap | Fields are counted before a segment is opened. The widest stay closed, and their documents are set aside (`ClosedSegment`) |
+
+**Tests.** In `FieldMemoryTest`, by counted bytes: `theMergesOfAllPartitionsShareTheRoomThatIsKeptForOne`, `aFollowerLeavesASegmentThatDoesNotFitWithItsLeader`, `aDocumentThatIsTooWideForTheHeapIsSetAside` and
+`aRestartWithASmallerHeapSetsAsideWhatNoLongerFits`. Six more seeds of `StoreModelTest` restart with room for only some fields. The mappings' share and the checkpoint's hold have no test.
+
+**Cost.** Under that load 256 MB hold 63,000 fields where they held 84,000. Large heaps lose a few percent. Near the limit merges wait for each other. Speed was not measured.
+
+## Open
+
+The limits overlap by design, and add up to one and a half heaps. Making them fit would cut fields and changes to a third each, and ordinary indexes use little of either at once. Two testers, both models, judged the pool's tests
+less strict than that sum, so it stays, as `IndexerMemoryTest.anIndexersLimitsAddUpToLessThanItsHeap`, and is expected to fail. What can still happen, though none of it has been seen:
+
+- HTTP bodies, connections and one bulk are counted and do not wait for the pool. With fields at their limit and a wide merge at the same moment, they can be too much.
+- Mappings are on every node's heap, up to 160 MB at the limit of 400,000 fields. Those that come when the fields' room is already full are not made up for.
+- A relief takes its turn, but its segment is not refused. The upgrade from 0.2.0 indexes all its fields, whatever the heap.
+- The pool goes by estimates. It does not count a merge's copy of one column, terms' indexes or snapshots in transit.

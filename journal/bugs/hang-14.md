@@ -20,4 +20,4 @@ unless its whole mapping is narrow, half is for such indexes alone, and indexes 
 
 **Cost.** Searches of an index that does not fit get 503, where they got ever older answers. Segments may have the new field `_set_aside`. Speed was not measured.
 
-**Left.** An indexer with too many fields can still run out of heap, which is the open part of [crash-4](crash-4.md).
+**Left.** An indexer with too many fields could still run out of heap; [crash-4](crash-4.md) has that.

@@ -6,6 +6,7 @@ import dev.shardlog.runtime.MemoryQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ final class Feeds {
 
         /** Whether it gave up a slice that it could not apply, and reads again once it can. */
         boolean parked;
+
+        /** Whether the log has answered its latest read with records, even if they found no room. */
+        boolean answered;
 
         long stopAt = Long.MAX_VALUE;
         Loop.Timer holdEnd = () -> {};
@@ -66,7 +70,7 @@ final class Feeds {
         Feed feed = feeds.get(slot);
         feed.empty();
         loop.when(
-                oversized.read(() -> log.read(shards.get(slot), from, pageBytes), this::excessOf),
+                oversized.read(() -> ask(slot, from), this::excessOf),
                 held -> {
                     feed.room = held.grant();
                     if (held.value().next() > from) {
@@ -83,6 +87,15 @@ final class Feeds {
                         loop.schedule(RETRY_PAUSE, () -> read(slot, from));
                     }
                 });
+    }
+
+    private CompletableFuture<LogSource.Slice> ask(int slot, long from) {
+        Feed feed = feeds.get(slot);
+        feed.answered = false;
+        return log.read(shards.get(slot), from, pageBytes).thenApply(slice -> {
+            feed.answered = slice.next() > from;
+            return slice;
+        });
     }
 
     /** If the slice has to wait, the next round looks for one that stands in its way. */
@@ -118,8 +131,9 @@ final class Feeds {
         return works;
     }
 
-    boolean isEmpty(int slot) {
-        return feeds.get(slot).slice == null;
+    /** Whether it waits for the log, and not for its turn or for the replica. */
+    boolean awaitsLog(int slot) {
+        return !feeds.get(slot).answered;
     }
 
     long bytesInHand() {

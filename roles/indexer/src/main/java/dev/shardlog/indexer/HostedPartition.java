@@ -232,11 +232,15 @@ final class HostedPartition {
 
     /** Like {@link #replica}, for a search. */
     Replica searchable(boolean evenIfLagging) {
-        Lag lag = replica().lag();
-        if (!lag.hasCaughtUp() || lag.hasSlept() || lag.isCutOff() || (lag.isLagging() && !evenIfLagging)) {
+        if (!answersSearches() || (replica().lag().isLagging() && !evenIfLagging)) {
             throw Failure.retryable(around.name() + " is " + waitingFor());
         }
         return replica();
+    }
+
+    /** Whether it does, at least when no other replica can. */
+    boolean answersSearches() {
+        return replica != null && replica.lag().hasCaughtUp() && !replica.lag().hasSlept() && !replica.lag().isCutOff();
     }
 
     /** Empty when the replica is up to date. */

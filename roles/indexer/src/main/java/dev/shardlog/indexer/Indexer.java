@@ -157,6 +157,7 @@ public final class Indexer {
             return;
         }
         around.exchange().setWarm(warm);
+        around.fields().noteMetadata(state.values().size());
         around.memory().balance();
         List<HostedPartition> holdings = hosted.tick(state);
         List<HostedPartition> asked = holdings.stream().filter(hosted::isAsked).toList();
@@ -178,7 +179,7 @@ public final class Indexer {
         figures.put(Condition.SEGMENT_FIELDS, around.fields().fieldsInSegments());
         figures.put(Condition.FREE_FIELDS, around.fields().freeFields());
         // A replica that lags is not ready, but still answers when no other can.
-        figures.put("serving", asked.stream().allMatch(HostedPartition::isServing) ? 1L : 0L);
+        figures.put("serving", asked.stream().allMatch(HostedPartition::answersSearches) ? 1L : 0L);
         String waitingFor = holdings.stream()
                 .map(HostedPartition::waitingFor)
                 .filter(reason -> !reason.isEmpty())

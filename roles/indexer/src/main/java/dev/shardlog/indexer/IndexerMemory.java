@@ -70,7 +70,7 @@ final class IndexerMemory {
 
     /** Counts anew, sets the stores' budgets, and starts the refreshes that fit. Call it often. */
     void balance() {
-        long fieldBytes = fields.bytesInSegments();
+        long fieldBytes = fields.heldBytes();
         common.hold(fieldBytes + sources.bytes());
         // While the layout changes, the partitions' own budgets add up to more than the node's.
         long wanted = parts.stream().mapToLong(part -> part.ownChangedBytes).sum();
@@ -154,7 +154,7 @@ final class IndexerMemory {
         /** Starts a refresh in its turn, which lasts until {@link #endBatch}. */
         void awaitTurn(List<SegmentJob> refresh, Runnable start) {
             long bytes = refresh.stream()
-                    .mapToLong(job -> job.heapBytes() + FieldMemory.bytesWhileWritten(job.fields()))
+                    .mapToLong(job -> job.heapBytes() + FieldMemory.bytesOfBatch(job.fields()))
                     .sum();
             waiting.add(new Batch(this, bytes, start));
             balance();
@@ -172,10 +172,10 @@ final class IndexerMemory {
             balance();
         }
 
-        /** Counts a merge or a relief until the result is run. They free memory, so they wait for none. */
+        /** Counts a merge or a relief until the result is run. They free memory, so they do not wait for the pool. */
         Runnable during(SegmentJob job) {
             long bytes =
-                    job.heapBytes() + FieldMemory.bytesWhileWritten(Math.min(job.fields(), fields.mostFieldsInMerge()));
+                    job.heapBytes() + fields.bytesOfMerge(job);
             jobs.add(bytes);
             return () -> jobs.add(-bytes);
         }

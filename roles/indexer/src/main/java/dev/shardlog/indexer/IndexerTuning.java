@@ -28,6 +28,9 @@ public record IndexerTuning(
         long poolBytes) {
     private static final long USUAL_WRITE_BYTES = 1024;
 
+    /** What an indexer with no documents holds. It counts only in a small heap. */
+    private static final long IDLE_BYTES = 32 << 20;
+
     /** For an indexer that holds little. */
     public IndexerTuning(Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchLanes, int packBytes) {
         this(
@@ -61,7 +64,7 @@ public record IndexerTuning(
                 Math.clamp(cores / 2, 2, 16),
                 8 << 20,
                 SearchMemory.shareOf(heapBytes),
-                heapBytes * 7 / 10,
+                heapBytes * 7 / 10 - Math.min(heapBytes / 10, IDLE_BYTES),
                 heapBytes * 3 / 10,
                 heapBytes / 3 * 2);
     }

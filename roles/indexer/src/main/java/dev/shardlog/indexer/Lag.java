@@ -102,14 +102,14 @@ final class Lag {
     /**
      * Looks for a shard whose writes do not arrive. One that has no writer takes none, so it is no reason to refuse searches.
      *
-     * @param isEmpty by slot, whether the replica has applied all that it has read
+     * @param awaitsLog by slot, whether the replica has asked for more and has got none
      * @param takesWrites by shard, whether the metadata gives it an open segment and a writer that is up
      */
-    void watch(long[] applied, IntPredicate isEmpty, IntPredicate takesWrites) {
+    void watch(long[] applied, IntPredicate awaitsLog, IntPredicate takesWrites) {
         for (int slot = 0; slot < applied.length; slot++) {
             Long tail = tails.get(shards.get(slot));
             boolean expects =
-                    tail == null ? takesWrites.test(shards.get(slot)) : applied[slot] < tail && isEmpty.test(slot);
+                    tail == null ? takesWrites.test(shards.get(slot)) : applied[slot] < tail && awaitsLog.test(slot);
             if (!expects || applied[slot] > fed[slot]) {
                 fed[slot] = applied[slot];
                 fedAwakeNs[slot] = loop.awakeNs();

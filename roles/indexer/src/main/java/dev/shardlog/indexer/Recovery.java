@@ -11,6 +11,7 @@ import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoreOptions;
+import dev.shardlog.index.store.StoreOptions.FieldRoom;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -29,7 +30,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,9 +52,6 @@ final class Recovery {
 
     /** About a minute's work. */
     private static final long MOST_REPLAYED = 2_000_000;
-
-    /** For its own files, which have fitted before, and whose failure would have them replaced. */
-    private static final IOConsumer<Integer> ANY_FIELDS = fields -> {};
 
     private static final int MOST_SHARES = 16;
 
@@ -178,7 +175,7 @@ final class Recovery {
         return onFiles(() -> {
                     CheckedFolder files = folder();
                     return IndexStore.exists(files)
-                            ? Optional.of(open(verified(files, state), options(state, ANY_FIELDS), null))
+                            ? Optional.of(open(verified(files, state), options(state, fields::admitOwn), null))
                             : Optional.<Opened>empty();
                 })
                 .handle((opened, error) -> {
@@ -316,7 +313,7 @@ final class Recovery {
 
     /** If the snapshot has moved past the local files, they first have to catch up again. */
     private CompletableFuture<Opened> comparedWith(ClusterState state, Snapshot snapshot) {
-        return onFiles(() -> open(verified(folder(), state), options(state, ANY_FIELDS), null))
+        return onFiles(() -> open(verified(folder(), state), options(state, FieldRoom.ANY), null))
                 .thenCompose(own -> {
                     if (Lineage.of(own.store(), snapshot) != Lineage.DIFFERS) {
                         return completedFuture(own);
@@ -409,7 +406,7 @@ final class Recovery {
         return onFiles(() -> {
             CheckedFolder files = folder();
             IndexFiles.keepOnly(files, Set.of());
-            return open(files, options(state, ANY_FIELDS), passedOver);
+            return open(files, options(state, FieldRoom.ANY), passedOver);
         });
     }
 
@@ -451,7 +448,7 @@ final class Recovery {
         return new Opened(store, new Applier(partition, store, around.mappings()), passedOver);
     }
 
-    private StoreOptions options(ClusterState state, IOConsumer<Integer> admitFields) {
+    private StoreOptions options(ClusterState state, FieldRoom fieldRoom) {
         // A write's outcome must not depend on the layout, so a shard has the same room in every partition.
         long mostInShard = StoreOptions.MOST_DOCUMENTS / Math.min(state.shards().size(), MOST_SHARES);
         return new StoreOptions(
@@ -463,7 +460,7 @@ final class Recovery {
                 around.tuning().changedBytes(bufferBytes),
                 around.fields().mostFieldsInMerge(),
                 mostInShard * partition.shards().size(),
-                admitFields);
+                fieldRoom);
     }
 
     /** Files that are sound one by one, but do not belong together, can make Lucene throw anything. */

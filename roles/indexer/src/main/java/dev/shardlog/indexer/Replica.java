@@ -128,7 +128,7 @@ final class Replica implements LocalCopy {
     }
 
     void tick() {
-        lag.watch(applied, feeds::isEmpty, this::takesWrites);
+        lag.watch(applied, feeds::awaitsLog, this::takesWrites);
         lag.update(searchable);
         waiters.check(closed);
         jobs.planMerges();
@@ -252,7 +252,17 @@ final class Replica implements LocalCopy {
 
     @Override
     public boolean isCramped() {
-        return around.fields().isShort();
+        return around.fields().isCramped();
+    }
+
+    @Override
+    public boolean expectFields(int fields) {
+        return around.fields().expect(fields);
+    }
+
+    @Override
+    public void endExpecting(int fields) {
+        around.fields().endExpecting(fields);
     }
 
     @Override

@@ -227,7 +227,7 @@ final class SegmentJobs {
     private void build(Refresh refresh) {
         building = refresh.jobs().size();
         for (int i = 0; i < refresh.jobs().size(); i++) {
-            run(refresh.jobs().get(i), lanes.refresh().get(i), true, () -> {
+            invert(refresh.jobs().get(i), lanes.refresh().get(i), () -> {
                 if (--building == 0) {
                     fields.release();
                     memory.endBatch();
@@ -257,13 +257,26 @@ final class SegmentJobs {
         replica.onApplyLane(() -> applier.whole(() -> dueMerges(most, compacting, largest, early)), jobs -> {
             planning = false;
             for (Due next : jobs) {
-                Worker lane = idleMergeLanes.pop();
-                Runnable uncount = memory.during(next.job());
-                run(next.job(), next.job().fields() > WIDE_FIELDS ? around.wideMerges() : lane, next.inverts(), () -> {
-                    uncount.run();
-                    idleMergeLanes.push(lane);
-                });
+                merge(next, idleMergeLanes.pop());
             }
+        });
+    }
+
+    private void merge(Due due, Worker lane) {
+        if (closed) {
+            return;
+        }
+        SegmentJob job = due.job();
+        if (!fields.beginMerge(job)) {
+            around.loop().schedule(ROOM_RETRY, () -> merge(due, lane));
+            return;
+        }
+        Runnable uncount = memory.during(job);
+        replica.step(job.fields() > WIDE_FIELDS ? around.wideMerges() : lane, job.build()::get, segment -> {
+            // From here on it counts as a segment.
+            fields.endMerge(job);
+            uncount.run();
+            replica.built(segment, due.inverts(), () -> idleMergeLanes.push(lane));
         });
     }
 
@@ -296,8 +309,8 @@ final class SegmentJobs {
         return jobs;
     }
 
-    private void run(SegmentJob job, Worker lane, boolean inverting, Runnable then) {
-        replica.step(lane, job.build()::get, segment -> replica.built(segment, inverting, then));
+    private void invert(SegmentJob job, Worker lane, Runnable then) {
+        replica.step(lane, job.build()::get, segment -> replica.built(segment, true, then));
     }
 
     void close() {

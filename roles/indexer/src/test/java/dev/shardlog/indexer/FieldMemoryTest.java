@@ -184,6 +184,126 @@ class FieldMemoryTest {
     }
 
     @Test
+    void aFollowerLeavesASegmentThatDoesNotFitWithItsLeader() {
+        Rig rig = new Rig(1, 1, 2);
+        rig.tuning = tuning(1 << 30);
+        rig.startAll();
+        rig.world.runFor(Duration.ofSeconds(5));
+        String follower =
+                rig.conditions.get("indexer-1").figures().get("partitions_led") == 0 ? "indexer-1" : "indexer-2";
+        rig.tuning = tuning(LITTLE_BYTES);
+        rig.restart(follower, rig.disks.get(follower));
+        rig.awaitReady();
+        rig.world.runFor(Duration.ofSeconds(5));
+        rig.appendAll(writes(0, 1, "a", 1000));
+        rig.refresh("t-0");
+
+        rig.appendAll(writes(1, 2, "a", 3000));
+
+        assertThat(mostBytesHeld(rig, follower)).isLessThan(LITTLE_BYTES);
+        assertThat(rig.conditions.get(follower).problems()).anyMatch(problem -> problem.contains("[t-1] cannot"));
+        assertThat(rig.count("t-*", OAK)).isEqualTo(2);
+    }
+
+    @Test
+    void theMergesOfAllPartitionsShareTheRoomThatIsKeptForOne() {
+        Rig rig = new Rig(1, 4, 1, 1, 4);
+        rig.tuning = tuning(LITTLE_BYTES);
+        rig.startAll().slowLanes.put("indexer-1", "merge");
+        long most = 0;
+        for (int round = 0; round < 4; round++) {
+            for (int shard = 0; shard < 4; shard++) {
+                rig.appendAll(writes(0, 1, idIn(shard, round), 150));
+            }
+            most = Math.max(most, mostBytesHeld(rig, "indexer-1", Duration.ofSeconds(round < 3 ? 1 : 20)));
+        }
+
+        assertThat(most).isBetween(LITTLE_BYTES / 2, LITTLE_BYTES * 9 / 8);
+        rig.refresh("t-0");
+        assertThat(rig.count("t-0", OAK)).isEqualTo(16);
+    }
+
+    private static String idIn(int shard, int round) {
+        return IntStream.iterate(0, n -> n + 1)
+                .mapToObj(n -> round + "-" + n)
+                .filter(id -> Write.shardOf("t-0", id, 4) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Test
+    void aRestartWithASmallerHeapSetsAsideWhatNoLongerFits() {
+        Rig rig = new Rig(1, 2, 1, 1, 2);
+        rig.tuning = tuning(1 << 30);
+        rig.startAll();
+        createWidest(rig, "t-1");
+        rig.appendAll(List.of(writes(1, 2, "id-0", 1000).getFirst(), writes(1, 2, "id-5", 1).getFirst()));
+        for (int n = 0; n < 6; n++) {
+            rig.appendAll(writes(0, 1, "id-" + n, 5));
+            rig.appendAll(List.of(Write.set("t-0", "id-" + n, "{\"price\":1}")));
+        }
+        rig.refresh("t-*");
+        rig.appendAll(List.of(Write.set("t-0", "id-0", "{\"price\":2}"), Write.delete("t-0", "id-1")));
+        rig.awaitCleanup();
+
+        rig.tuning = tuning(LITTLE_BYTES);
+        rig.restart("indexer-1", rig.disks.get("indexer-1"));
+
+        assertThat(mostBytesHeld(rig, "indexer-1")).isLessThan(LITTLE_BYTES);
+        assertThat(note(rig).problems()).isNotEmpty().allMatch(problem -> problem.contains("[t-1] cannot be searched"));
+        assertThat(rig.count("t-0", OAK)).isEqualTo(5);
+        assertThat(rig.count("t-0", "{\"term\":{\"price\":2}}")).isOne();
+        assertThat(rig.document("t-1", "id-0")).isNotNull();
+
+        rig.appendAll(List.of(Write.delete("t-1", "id-5")));
+        rig.awaitCleanup();
+        rig.tuning = tuning(1 << 30);
+        rig.restart("indexer-1", rig.disks.get("indexer-1"));
+        rig.awaitReady();
+        rig.world.runUntil(Duration.ofMinutes(1), "no problem", () -> note(rig).problems().isEmpty());
+        assertThat(rig.count("t-1", OAK)).isOne();
+    }
+
+    @Test
+    void aDocumentThatIsTooWideForTheHeapIsSetAside() {
+        Rig rig = start(1, LITTLE_BYTES);
+        createWidest(rig, "t-0");
+
+        rig.appendAll(writes(0, 1, "a", 1000));
+
+        assertThat(mostBytesHeld(rig, "indexer-1")).isLessThan(LITTLE_BYTES);
+        assertThat(rig.document("t-0", "a")).isNotNull();
+    }
+
+    /** Its 1,000 strings are 9,000 Lucene fields. */
+    private static void createWidest(Rig rig, String index) {
+        String ways = IntStream.range(0, 8)
+                .mapToObj(n -> "\"k" + n + "\":{\"type\":\"keyword\"}")
+                .collect(Collectors.joining(","));
+        rig.create(
+                index,
+                IntStream.range(0, 1000)
+                        .mapToObj(n -> "\"f" + n + "\":{\"type\":\"keyword\",\"fields\":{" + ways + "}}")
+                        .collect(Collectors.joining(",", "{", "}")));
+    }
+
+    private static long mostBytesHeld(Rig rig, String indexer) {
+        return mostBytesHeld(rig, indexer, Duration.ofSeconds(15));
+    }
+
+    /** By segments and jobs, as the pool counts them. */
+    private static long mostBytesHeld(Rig rig, String indexer, Duration during) {
+        IndexerTuning tuning = rig.tuning;
+        long floors = tuning.bufferBytes() / 4 + tuning.cacheBytes() / 16 + tuning.searchBytes() / 8;
+        long most = 0;
+        for (long millis = 0; millis < during.toMillis(); millis += 50) {
+            rig.world.runFor(Duration.ofMillis(50));
+            most = Math.max(most, tuning.poolBytes() - floors - rig.indexers.get(indexer).heap().freeBytes());
+        }
+        return most;
+    }
+
+    @Test
     void aBatchEndsWhenItHasManyFieldsHoweverFewBytes() {
         Rig rig = start(1, 100_000_000);
         rig.appendAll(writes(0, 100, "a", 300));

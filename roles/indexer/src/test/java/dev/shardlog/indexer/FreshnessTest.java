@@ -93,6 +93,21 @@ class FreshnessTest {
         assertThat(rig.count("shop", ALL)).isEqualTo(2);
     }
 
+    /** Health takes the figure for whether a replica that is not ready answers searches. */
+    @Test
+    void aReplicaThatRefusesEverySearchDoesNotReportThatItServes() {
+        rig.nodes.get("indexer-2").pause();
+        rig.cutFromLog.add("indexer-2");
+        rig.world.runFor(Duration.ofSeconds(4));
+        rig.nodes.get("indexer-2").resume();
+        rig.world.runFor(Duration.ofSeconds(1));
+        assertThat(rig.conditions.get("indexer-2").figures()).containsEntry("serving", 0L);
+
+        rig.cutFromLog.clear();
+        rig.world.runFor(Duration.ofSeconds(2));
+        assertThat(rig.conditions.get("indexer-2").figures()).containsEntry("serving", 1L);
+    }
+
     @Test
     void replicasThatBothLagAreAskedAgainOneAtATime() {
         rig.cutFromLog.addAll(List.of("indexer-1", "indexer-2"));

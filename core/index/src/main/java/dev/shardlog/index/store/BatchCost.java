@@ -58,9 +58,13 @@ final class BatchCost {
     private long mappedFields;
     private long heapBytes;
 
-    /** A field costs as much to write for one document as for many, so batches are as wide as the heap allows. One usual index never fills one. */
+    /**
+     * A field costs as much to write for one document as for many, so a batch may take the heap of a merge, in which fewer fields fit.
+     * One usual index never fills one, unless it would take the heap of all segments.
+     */
     BatchCost(long mostFieldsInMerge, long mostHeapBytes) {
-        this.mostFields = Math.max(USUAL_WAYS * Mapping.MAX_FIELDS + 1_000, mostFieldsInMerge);
+        this.mostFields = Math.clamp(
+                USUAL_WAYS * Mapping.MAX_FIELDS + 1_000, mostFieldsInMerge * 3 / 5, mostFieldsInMerge * 7 / 5);
         this.mostHeapBytes = mostHeapBytes;
     }
 

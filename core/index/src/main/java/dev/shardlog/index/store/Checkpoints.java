@@ -3,15 +3,17 @@ package dev.shardlog.index.store;
 import dev.shardlog.index.sources.Row;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.FixedBitSet;
-import org.apache.lucene.util.IOConsumer;
 
 /**
  * Writes a partition's checkpoints, one at a time, and reads them back into its table. For each segment, a checkpoint adds a
@@ -32,7 +34,7 @@ final class Checkpoints {
     private final String clusterId;
 
     /** Not by id: a segment that was dropped and has come again has none of its old rows. */
-    private Map<StoredSegment, Chain> chains = new HashMap<>();
+    private Map<Object, Chain> chains = new HashMap<>();
 
     private List<String> held = List.of();
     private long number;
@@ -54,12 +56,12 @@ final class Checkpoints {
                 throw new IOException("the last checkpoint was not written in full");
             }
             broken = true;
-            Map<StoredSegment, Chain> next = new HashMap<>();
+            Map<Object, Chain> next = new HashMap<>();
             List<Checkpoint.Part> parts = new ArrayList<>();
             for (TableCopy.Part part : copy.parts()) {
                 StoredSegment stored = part.stored();
-                Chain chain = extend(chains.getOrDefault(stored, Chain.EMPTY), part);
-                next.put(stored, chain);
+                Chain chain = extend(chains.getOrDefault(stored.identity(), Chain.EMPTY), part);
+                next.put(stored.identity(), chain);
                 parts.add(
                         new Checkpoint.Part(stored.id(), stored.names(), chain.files(), part.installed(), part.live()));
             }
@@ -124,7 +126,7 @@ final class Checkpoints {
             ShownDocuments shown,
             PendingDocuments pending,
             RestoredRows rows,
-            IOConsumer<Integer> admitFields) {}
+            StoreOptions options) {}
 
     /**
      * Adds some of a checkpoint's shards to a table that lacks them.
@@ -137,29 +139,12 @@ final class Checkpoints {
             keep(checkpoint, name);
         }
         number = Math.max(number, Checkpoint.numberOf(name));
+        Set<String> tooWide = tooWide(checkpoint, target);
         for (Checkpoint.Part part : checkpoint.parts()) {
-            TableSegment segment = target.shown().withId(part.id());
-            if (segment == null) {
-                segment = target.shown().add(target.builder().open(part.id(), part.files()));
-                target.admitFields().accept(segment.stored.fields());
-            }
-            segment.installed = Math.max(segment.installed, part.installed());
-            FixedBitSet live = part.live();
-            if (!continued) {
-                FixedBitSet wanted = new FixedBitSet(live.length());
-                for (int shard : shards) {
-                    wanted.or(segment.stored.documentsOf(shard));
-                }
-                live.and(wanted);
-            }
-            DocIdSetIterator docs = new BitSetIterator(live, 0);
-            for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
-                target.shown().revive(segment, doc);
-            }
-            long rows = restoreRows(part.changes(), segment, live, target);
-            if (continued) {
-                var _ = segment.takeUnsaved();
-                chains.put(segment.stored, new Chain(part.changes(), rows));
+            if (tooWide.contains(part.id())) {
+                setAside(part, shards, target);
+            } else {
+                open(part, shards, target, continued);
             }
         }
         for (Checkpoint.Waiting waiting : checkpoint.pending()) {
@@ -169,8 +154,75 @@ final class Checkpoints {
         }
     }
 
+    /** The ids of the segments that there is no room to open, which are the widest. */
+    private Set<String> tooWide(Checkpoint checkpoint, Target target) throws IOException {
+        record Counted(String id, int fields) {}
+        List<Counted> closed = new ArrayList<>();
+        for (Checkpoint.Part part : checkpoint.parts()) {
+            if (target.shown().withId(part.id()) == null) {
+                closed.add(new Counted(part.id(), ClosedSegment.fieldsOf(files, part)));
+            }
+        }
+        closed.sort(Comparator.comparingInt(Counted::fields));
+        long room = target.options()
+                .fieldRoom()
+                .admit(closed.stream().mapToLong(Counted::fields).sum());
+        Set<String> ids = new HashSet<>();
+        for (Counted segment : closed) {
+            room -= segment.fields();
+            if (room < 0) {
+                ids.add(segment.id());
+            }
+        }
+        return ids;
+    }
+
+    private void setAside(Checkpoint.Part part, List<Integer> shards, Target target) throws IOException {
+        try (ClosedSegment segment = new ClosedSegment(files, part, shards, target)) {
+            FixedBitSet live = part.live();
+            restoreRows(part.changes(), live, target, segment::take);
+            DocIdSetIterator docs = new BitSetIterator(live, 0);
+            for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
+                segment.take(doc, null);
+            }
+            segment.flush();
+        }
+    }
+
+    private void open(Checkpoint.Part part, List<Integer> shards, Target target, boolean continued) throws IOException {
+        TableSegment known = target.shown().withId(part.id());
+        TableSegment segment =
+                known != null ? known : target.shown().add(target.builder().open(part.id(), part.files()));
+        segment.installed = Math.max(segment.installed, part.installed());
+        FixedBitSet live = part.live();
+        if (!continued) {
+            FixedBitSet wanted = new FixedBitSet(live.length());
+            for (int shard : shards) {
+                wanted.or(segment.stored.documentsOf(shard));
+            }
+            live.and(wanted);
+        }
+        DocIdSetIterator docs = new BitSetIterator(live, 0);
+        for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
+            target.shown().revive(segment, doc);
+        }
+        long rows = restoreRows(
+                part.changes(),
+                live,
+                target,
+                (doc, row) -> target.rows().add(new TableSegment.Place(segment, doc, segment.reader.row(doc)), row));
+        if (continued) {
+            var _ = segment.takeUnsaved();
+            chains.put(segment.stored.identity(), new Chain(part.changes(), rows));
+        }
+    }
+
+    private interface RowTaker {
+        void take(int doc, Row row) throws IOException;
+    }
+
     /** Takes the newest row of each of these documents, and clears its bit. Returns how many rows the files have. */
-    private long restoreRows(List<String> changes, TableSegment segment, FixedBitSet wanted, Target target)
+    private long restoreRows(List<String> changes, FixedBitSet wanted, Target target, RowTaker taker)
             throws IOException {
         long rows = 0;
         for (String name : changes.reversed()) {
@@ -184,8 +236,7 @@ final class Checkpoints {
                     doc += step;
                     Row row = Row.readFrom(in);
                     if (wanted.getAndClear(doc)) {
-                        TableSegment.Place built = new TableSegment.Place(segment, doc, segment.reader.row(doc));
-                        target.rows().add(built, row);
+                        taker.take(doc, row);
                     }
                 }
                 return count;

@@ -192,7 +192,7 @@ public final class IndexStore {
                 checkpoint,
                 name,
                 shards,
-                new Checkpoints.Target(builder, shown, pending, rows, options.admitFields()),
+                new Checkpoints.Target(builder, shown, pending, rows, options),
                 whole);
         rows.finish();
         shown.limitChanges(options.changedBytes());
@@ -520,16 +520,32 @@ public final class IndexStore {
         return segments.stream().filter(StoredSegment::tryRetain).toList();
     }
 
-    /** The bytes of those segments, by id. Any thread may call. */
-    public Map<String, Long> segmentSizes() {
-        Map<String, Long> sizes = new TreeMap<>();
-        segments.forEach(segment -> sizes.put(segment.id(), segment.bytes()));
+    /** What a segment takes on the disk, and of the heap. */
+    public record Size(long bytes, int fields) {}
+
+    /** Of those segments, by id. Any thread may call. */
+    public Map<String, Size> segmentSizes() {
+        Map<String, Size> sizes = new TreeMap<>();
+        segments.forEach(segment -> sizes.put(segment.id(), new Size(segment.bytes(), segment.fields())));
         return sizes;
     }
 
     /** With each segment's counted apart. Any thread may call. */
     public long fieldsInSegments() {
         return segments.stream().mapToLong(StoredSegment::fields).sum();
+    }
+
+    /** The same, with the segments that are on their way here, and those that have left and are still held. Any thread may call. */
+    public long openFields() {
+        return builder.openFields();
+    }
+
+    /** The part of {@link #openFields} that is in installed segments, and so does not go by itself. Any thread may call. */
+    public long installedFields() {
+        return segments.stream()
+                .filter(segment -> !isInstalling(segment.id()))
+                .mapToLong(StoredSegment::fields)
+                .sum();
     }
 
     /**

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
@@ -44,6 +45,7 @@ final class SegmentBuilder {
     private final SharedFiles files;
     private final LiveColumns columns;
     private final Dictionaries dictionaries = new Dictionaries();
+    private final AtomicLong openFields = new AtomicLong();
 
     SegmentBuilder(SharedFiles files, LiveColumns columns) {
         this.files = files;
@@ -155,6 +157,15 @@ final class SegmentBuilder {
 
     /** Does all that would hold up the thread that installs it. */
     StoredSegment open(String id, List<String> names) throws IOException {
-        return StoredSegment.open(files, columns, id, names);
+        StoredSegment segment = StoredSegment.open(files, columns, id, names);
+        int fields = segment.fields();
+        openFields.addAndGet(fields);
+        segment.reader().getReaderCacheHelper().addClosedListener(key -> openFields.addAndGet(-fields));
+        return segment;
+    }
+
+    /** Those of every segment that it has opened, and that somebody still holds. */
+    long openFields() {
+        return openFields.get();
     }
 }

@@ -1,9 +1,9 @@
 package dev.shardlog.index.store;
 
 import dev.shardlog.documents.mapping.Mapping;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
-import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param changedBytes the heap for rows that have changed since they were indexed, and for their columns
  * @param mostFieldsInMerge how many Lucene fields the heap has room to write at once
  * @param mostDocuments in equal shares for the shards
- * @param admitFields hears how many each segment of a checkpoint has as it opens, and throws if the heap has no room for more
+ * @param fieldRoom is asked before the segments of a checkpoint are opened
  */
 public record StoreOptions(
         String clusterId,
@@ -27,7 +27,15 @@ public record StoreOptions(
         long changedBytes,
         long mostFieldsInMerge,
         long mostDocuments,
-        IOConsumer<Integer> admitFields) {
+        FieldRoom fieldRoom) {
+    /** The heap for the Lucene fields of segments. */
+    public interface FieldRoom {
+        FieldRoom ANY = fields -> fields;
+
+        /** How many of so many may be opened. The other segments' documents are {@linkplain Schema#SET_ASIDE set aside}. */
+        long admit(long fields) throws IOException;
+    }
+
     /** A search numbers the documents of its segments with 31 bits, and some of them are dead. */
     public static final long MOST_DOCUMENTS = 1_000_000_000;
 
@@ -52,7 +60,7 @@ public record StoreOptions(
                 changedBytes,
                 mostFieldsInMerge,
                 mostDocuments,
-                fields -> {});
+                FieldRoom.ANY);
     }
 
     /** The heap for the words and values of all the documents that a refresh indexes at once. */

@@ -172,6 +172,11 @@ public final class StoredSegment {
         reader.decRef();
     }
 
+    /** Stands for this opening of it, and does not keep its fields on the heap once it is closed. */
+    Object identity() {
+        return reader.getReaderCacheHelper().getKey();
+    }
+
     CodecReader reader() {
         return reader;
     }

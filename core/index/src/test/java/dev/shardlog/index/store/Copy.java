@@ -34,6 +34,9 @@ final class Copy {
     /** The budget that it next opens with. */
     long changedBytes;
 
+    /** Whether it next opens with room for only some of its fields. */
+    boolean cramped;
+
     private final History history;
     private final Random random;
     private List<Notes> notes;
@@ -57,7 +60,7 @@ final class Copy {
 
     private StoreOptions options() {
         return new StoreOptions(
-                "test", shards, history::mappingOf, random.nextLong(), 1 << 20, changedBytes, 1 << 20, Long.MAX_VALUE);
+                "test", shards, history::mappingOf, random.nextLong(), 1 << 20, changedBytes, 1 << 20, Long.MAX_VALUE, fields -> cramped ? random.nextLong(fields + 1) : fields);
     }
 
     private void open() throws IOException {
@@ -72,6 +75,11 @@ final class Copy {
         notes = shards.stream()
                 .map(shard -> new Notes(store.documents(), shard, applied[shards.indexOf(shard)]))
                 .toList();
+    }
+
+    /** Starts to index some of the documents that are set aside. */
+    void bringBack() throws IOException {
+        take(store.bringBack(new Width(1 << 20, 0)));
     }
 
     /** Loses all that the last checkpoint lacks. */

@@ -30,9 +30,10 @@ class StoreModelTest {
     private final List<ViewCheck> held = new ArrayList<>();
     private Random random;
     private long changedBytes;
+    private boolean cramped;
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("seeds", 18));
+        return IntStream.range(0, Integer.getInteger("seeds", 24));
     }
 
     @ParameterizedTest
@@ -44,6 +45,7 @@ class StoreModelTest {
         changedBytes = seed % 3 == 0 ? 4_000 : 1 << 30;
         // Columns then have room at some times and none at others.
         changedBytes = seed >= 12 && seed % 3 != 0 ? 60_000 : changedBytes;
+        cramped = seed >= 18;
         RandomWrites writes = new RandomWrites(random, large ? 1500 : 40);
         history.state = history.state.apply(history.mappings.extend(
                 history.state, "shop", MappingJson.parse(Json.read(RandomWrites.MAPPING.getBytes(UTF_8)))));
@@ -81,6 +83,10 @@ class StoreModelTest {
             case 7 -> copy.store.unpin(copy.checkpoint());
             case 8 -> held.add(ViewCheck.of(history, copy));
             case 9 -> restart(which);
+            case 10, 11, 12 -> {
+                copy.store.deleteUnusedFiles();
+                copy.bringBack();
+            }
             default -> copy.store.deleteUnusedFiles();
         }
         if (copy != copies.get(which)) {
@@ -109,6 +115,7 @@ class StoreModelTest {
         checkHeld();
         Copy old = copies.get(which);
         if (random.nextInt(3) > 0) {
+            old.cramped = cramped;
             old.reopen();
             return;
         }
@@ -159,6 +166,10 @@ class StoreModelTest {
     private void checkAtRest(Copy copy) throws Exception {
         copy.apply(Integer.MAX_VALUE);
         copy.settle();
+        while (!copy.store.setAside().isEmpty()) {
+            copy.bringBack();
+            copy.settle();
+        }
         check(copy);
         assertThat(copy.store.searchable()).isEqualTo(copy.applied);
         assertThat(copy.store.isFull()).isFalse();

@@ -97,7 +97,7 @@ public final class Borrowing {
     }
 
     private CompletableFuture<Done> copy(Member lender, Loan loan) {
-        SegmentMessages.Offer all = new SegmentMessages.Offer(loan.id(), loan.bytes(), false, false);
+        SegmentMessages.Offer all = new SegmentMessages.Offer(loan.id(), loan.bytes(), 0, false, false);
         return new Transfer(node, partition, folder, lane, all, "")
                 .run(lender::address)
                 .whenComplete((done, error) -> node.counts.takenBytes += error == null ? loan.bytes() : 0);

@@ -123,7 +123,7 @@ final class Intake {
     long mergeBytes() {
         long leaders =
                 offered.values().stream().filter(offer -> !offer.merged()).count();
-        long extra = own.sizes().size() - leaders - SPARE_SEGMENTS;
+        long extra = own.count() - leaders - SPARE_SEGMENTS;
         return Math.max(0, extra) * SMALL_BYTES;
     }
 
@@ -146,7 +146,8 @@ final class Intake {
                     && transfers.values().stream()
                                     .filter(new Begun(turn, leader)::equals)
                                     .count()
-                            < turn.atOnce) {
+                            < turn.atOnce
+                    && copy.expectFields(offer.fields())) {
                 transfer(offer, turn);
             }
         }
@@ -188,7 +189,8 @@ final class Intake {
                         .exceptionallyCompose(error -> transfer.deleteAll().thenApply(deleted -> {
                             throw Failure.of(error);
                         }))
-                        .thenCompose(checked -> lane.run(() -> copy.store().openSegment(id))),
+                        .thenCompose(checked -> lane.run(() -> copy.store().openSegment(id)))
+                        .whenComplete((segment, error) -> copy.endExpecting(offer.fields())),
                 segment -> {
                     transfers.remove(id);
                     remember(id);

@@ -28,6 +28,12 @@ public interface LocalCopy {
     /** Whether the node is short of memory for the fields of segments, so that it must choose its own. */
     boolean isCramped();
 
+    /** Takes room for the fields of a peer's segment, if there is any. */
+    boolean expectFields(int fields);
+
+    /** Gives that back, once the segment is open or given up. */
+    void endExpecting(int fields);
+
     /** Runs a task on its files. Trouble with them ends the copy, and the task then fails. */
     <T> CompletableFuture<T> run(Worker lane, Callable<T> task);
 

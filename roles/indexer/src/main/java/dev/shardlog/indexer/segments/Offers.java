@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.segments;
 
+import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.indexer.segments.SegmentMessages.Offer;
 import dev.shardlog.indexer.segments.SegmentMessages.Piece;
@@ -9,7 +10,6 @@ import dev.shardlog.runtime.Loop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,7 @@ final class Offers {
     private final Map<String, Fresh> fresh = new LinkedHashMap<>();
 
     /** The sizes of the segments that the store held when it was last asked. */
-    private Map<String, Long> present = Map.of();
+    private Map<String, IndexStore.Size> present = Map.of();
 
     private final List<String> installing = new ArrayList<>();
     private boolean closed;
@@ -64,7 +64,7 @@ final class Offers {
 
     /** Asks the store which segments it holds. */
     void list() {
-        Map<String, Long> sizes = copy.store().segmentSizes();
+        Map<String, IndexStore.Size> sizes = copy.store().segmentSizes();
         if (!sizes.equals(present)) {
             present = sizes;
             onChange.run();
@@ -79,18 +79,22 @@ final class Offers {
         return installing.contains(id) || copy.store().isInstalling(id);
     }
 
-    Collection<Long> sizes() {
-        return present.values();
+    int count() {
+        return present.size();
+    }
+
+    private boolean isMerged(String id) {
+        return !present.containsKey(id) && !installing.contains(id);
     }
 
     /** The fresh ones come first, oldest first. */
     List<Offer> all() {
         List<Offer> all = new ArrayList<>();
         fresh.forEach((id, kept) -> all.add(
-                new Offer(id, kept.segment().bytes(), true, !present.containsKey(id) && !installing.contains(id))));
-        present.forEach((id, bytes) -> {
+                new Offer(id, kept.segment().bytes(), kept.segment().fields(), true, isMerged(id))));
+        present.forEach((id, size) -> {
             if (!fresh.containsKey(id)) {
-                all.add(new Offer(id, bytes, false, false));
+                all.add(new Offer(id, size.bytes(), size.fields(), false, false));
             }
         });
         return all;
@@ -99,7 +103,8 @@ final class Offers {
     void expire() {
         List<Fresh> old = fresh.values().stream()
                 .filter(kept ->
-                        closed || loop.hasElapsed(kept.sinceNs(), copy.isBehind() ? FRESH_IN_BACKLOG : FRESH_FOR))
+                        closed || loop.hasElapsed(kept.sinceNs(), copy.isBehind() ? FRESH_IN_BACKLOG : FRESH_FOR)
+                        || (isMerged(kept.segment().id()) && copy.isCramped()))
                 .toList();
         for (Fresh kept : old) {
             fresh.remove(kept.segment().id());

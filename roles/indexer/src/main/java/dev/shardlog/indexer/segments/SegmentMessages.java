@@ -40,10 +40,11 @@ public final class SegmentMessages {
     /**
      * A segment that can be read.
      *
+     * @param fields how many Lucene fields it has
      * @param fresh whether it holds text that was pending a moment ago, and that followers wait for
      * @param merged whether the copy has already replaced it, and keeps it only for them
      */
-    public record Offer(String id, long bytes, boolean fresh, boolean merged) {}
+    public record Offer(String id, long bytes, int fields, boolean fresh, boolean merged) {}
 
     /** Reads from the files of a segment or a loan, joined in their order. It fails with {@code GONE} once they are. */
     @Compact
