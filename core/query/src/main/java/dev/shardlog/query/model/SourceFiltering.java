@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
  * remembers what they make of each path, since documents and the elements of arrays repeat theirs. Any thread may call.
  */
 public final class SourceFiltering {
-    /** About a second's work. Counting it bounds the time without a clock. */
+    /** A second's work, or a few with the worst patterns. Counting it bounds the time without a clock. */
     private static final long MOST_STEPS = 500_000_000;
 
     /** For trying a pattern on a path, besides comparing their characters. */
