@@ -73,7 +73,8 @@ final class FieldMemory {
 
     /** A job that has more is a compaction, which writes each field only once, or a relief, which then runs alone. */
     long bytesOfMerge(SegmentJob job) {
-        return Math.min(mergeBytes, job.fields() * (job.fieldsByIndex().isEmpty() ? BYTES_WHILE_WRITTEN : BYTES_IN_BATCH));
+        return Math.min(
+                mergeBytes, job.fields() * (job.fieldsByIndex().isEmpty() ? BYTES_WHILE_WRITTEN : BYTES_IN_BATCH));
     }
 
     private long sum(ToLongFunction<Share> ofOne) {
@@ -255,7 +256,8 @@ final class FieldMemory {
         boolean beginMerge(SegmentJob job) {
             long lasting = lastingBytes();
             long busy = heldBytes() - lasting + sum(share -> share.reservedBytes + share.mergingBytes);
-            boolean fits = busy + bytesOfMerge(job) <= Math.max(0, segmentBytes - lasting) + mergeBytes + mergeBytes / 8;
+            boolean fits =
+                    busy + bytesOfMerge(job) <= Math.max(0, segmentBytes - lasting) + mergeBytes + mergeBytes / 8;
             mergingBytes += fits ? bytesOfMerge(job) : 0;
             return fits;
         }

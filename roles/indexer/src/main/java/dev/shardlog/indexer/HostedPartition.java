@@ -240,7 +240,10 @@ final class HostedPartition {
 
     /** Whether it does, at least when no other replica can. */
     boolean answersSearches() {
-        return replica != null && replica.lag().hasCaughtUp() && !replica.lag().hasSlept() && !replica.lag().isCutOff();
+        return replica != null
+                && replica.lag().hasCaughtUp()
+                && !replica.lag().hasSlept()
+                && !replica.lag().isCutOff();
     }
 
     /** Empty when the replica is up to date. */

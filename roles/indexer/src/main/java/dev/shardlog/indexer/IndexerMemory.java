@@ -174,8 +174,7 @@ final class IndexerMemory {
 
         /** Counts a merge or a relief until the result is run. They free memory, so they do not wait for the pool. */
         Runnable during(SegmentJob job) {
-            long bytes =
-                    job.heapBytes() + fields.bytesOfMerge(job);
+            long bytes = job.heapBytes() + fields.bytesOfMerge(job);
             jobs.add(bytes);
             return () -> jobs.add(-bytes);
         }

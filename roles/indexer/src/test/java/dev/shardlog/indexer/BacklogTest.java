@@ -52,7 +52,10 @@ class BacklogTest {
         List<Write> writes = new ArrayList<>();
         for (int n = 0; n < DOCUMENTS; n++) {
             String about = random.longs(250).mapToObj(Long::toHexString).collect(Collectors.joining());
-            writes.add(Write.upsert("shop", "id-" + (round % REWRITES == 0 ? n : random.nextInt(DOCUMENTS)), "{\"round\":" + round + ",\"about\":\"" + about + "\"}"));
+            writes.add(Write.upsert(
+                    "shop",
+                    "id-" + (round % REWRITES == 0 ? n : random.nextInt(DOCUMENTS)),
+                    "{\"round\":" + round + ",\"about\":\"" + about + "\"}"));
         }
         rig.appendAll(writes);
     }

@@ -237,7 +237,8 @@ class FieldMemoryTest {
         rig.tuning = tuning(1 << 30);
         rig.startAll();
         createWidest(rig, "t-1");
-        rig.appendAll(List.of(writes(1, 2, "id-0", 1000).getFirst(), writes(1, 2, "id-5", 1).getFirst()));
+        rig.appendAll(List.of(
+                writes(1, 2, "id-0", 1000).getFirst(), writes(1, 2, "id-5", 1).getFirst()));
         for (int n = 0; n < 6; n++) {
             rig.appendAll(writes(0, 1, "id-" + n, 5));
             rig.appendAll(List.of(Write.set("t-0", "id-" + n, "{\"price\":1}")));
@@ -260,7 +261,8 @@ class FieldMemoryTest {
         rig.tuning = tuning(1 << 30);
         rig.restart("indexer-1", rig.disks.get("indexer-1"));
         rig.awaitReady();
-        rig.world.runUntil(Duration.ofMinutes(1), "no problem", () -> note(rig).problems().isEmpty());
+        rig.world.runUntil(
+                Duration.ofMinutes(1), "no problem", () -> note(rig).problems().isEmpty());
         assertThat(rig.count("t-1", OAK)).isOne();
     }
 
@@ -298,7 +300,11 @@ class FieldMemoryTest {
         long most = 0;
         for (long millis = 0; millis < during.toMillis(); millis += 50) {
             rig.world.runFor(Duration.ofMillis(50));
-            most = Math.max(most, tuning.poolBytes() - floors - rig.indexers.get(indexer).heap().freeBytes());
+            most = Math.max(
+                    most,
+                    tuning.poolBytes()
+                            - floors
+                            - rig.indexers.get(indexer).heap().freeBytes());
         }
         return most;
     }

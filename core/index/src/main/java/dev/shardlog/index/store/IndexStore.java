@@ -189,11 +189,7 @@ public final class IndexStore {
         shown.limitChanges(whole ? options.changedBytes() + options.changedBytes() / 4 : options.changedBytes() / 4);
         RestoredRows rows = new RestoredRows(table, shown, this::relieveAtOnce);
         checkpoints.restore(
-                checkpoint,
-                name,
-                shards,
-                new Checkpoints.Target(builder, shown, pending, rows, options),
-                whole);
+                checkpoint, name, shards, new Checkpoints.Target(builder, shown, pending, rows, options), whole);
         rows.finish();
         shown.limitChanges(options.changedBytes());
         checkpoint.shards().forEach((shard, saved) -> {

@@ -60,7 +60,15 @@ final class Copy {
 
     private StoreOptions options() {
         return new StoreOptions(
-                "test", shards, history::mappingOf, random.nextLong(), 1 << 20, changedBytes, 1 << 20, Long.MAX_VALUE, fields -> cramped ? random.nextLong(fields + 1) : fields);
+                "test",
+                shards,
+                history::mappingOf,
+                random.nextLong(),
+                1 << 20,
+                changedBytes,
+                1 << 20,
+                Long.MAX_VALUE,
+                fields -> cramped ? random.nextLong(fields + 1) : fields);
     }
 
     private void open() throws IOException {

@@ -31,9 +31,16 @@ import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
 
 /** A view, and what had been applied and was searchable when it was acquired. It may be checked much later. */
-record ViewCheck(History history, List<Integer> shards, View view, long[] searchable, long[] applied, Set<String> setAside) {
+record ViewCheck(
+        History history, List<Integer> shards, View view, long[] searchable, long[] applied, Set<String> setAside) {
     static ViewCheck of(History history, Copy copy) {
-        return new ViewCheck(history, copy.shards, copy.store.acquire(), copy.store.searchable(), copy.applied.clone(), copy.store.setAside());
+        return new ViewCheck(
+                history,
+                copy.shards,
+                copy.store.acquire(),
+                copy.store.searchable(),
+                copy.applied.clone(),
+                copy.store.setAside());
     }
 
     /** Closes the view. Returns the seq_no that it shows of each key. */
@@ -54,9 +61,9 @@ record ViewCheck(History history, List<Integer> shards, View view, long[] search
                         checkState(history.lives.get(key), document);
                         // Searches of such an index are refused.
                         if (!setAside.contains(Schema.indexOf(key))) {
-                        assertThat(indexed.get(doc))
-                                .as(new String(document.source(), UTF_8))
-                                .isEqualTo(expected(key, document));
+                            assertThat(indexed.get(doc))
+                                    .as(new String(document.source(), UTF_8))
+                                    .isEqualTo(expected(key, document));
                         }
                     }
                 }

@@ -105,7 +105,12 @@ final class DocumentJson {
     }
 
     /** The members of a get's answer. */
-    static void got(DocumentClient.Got got, String id, @Nullable SourceFilter source, SourceFiltering filtering, JsonGenerator out) {
+    static void got(
+            DocumentClient.Got got,
+            String id,
+            @Nullable SourceFilter source,
+            SourceFiltering filtering,
+            JsonGenerator out) {
         Document document = got.document();
         out.writeStringProperty("_index", got.index()).writeStringProperty("_id", id);
         if (document != null) {

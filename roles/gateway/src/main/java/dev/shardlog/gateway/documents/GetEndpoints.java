@@ -94,7 +94,10 @@ public final class GetEndpoints {
             if (document == null) {
                 throw new Failure(Failure.Kind.NOT_FOUND, "Document not found [" + got.index() + "]/[" + id + "]");
             }
-            return write(document.source().length, !filter.costsLittle(), () -> Replies.json(200, new SourceFiltering().apply(filter, document.source())));
+            return write(
+                    document.source().length,
+                    !filter.costsLittle(),
+                    () -> Replies.json(200, new SourceFiltering().apply(filter, document.source())));
         });
     }
 
@@ -111,7 +114,10 @@ public final class GetEndpoints {
 
     private static Answer answer(Wanted wanted, DocumentClient.Got got) {
         int bytes = ANSWER_BYTES + (got.document() == null ? 0 : got.document().source().length);
-        return new Answer(bytes, wanted.source() != null && !wanted.source().costsLittle(), (filtering, out) -> DocumentJson.got(got, wanted.id(), wanted.source(), filtering, out));
+        return new Answer(
+                bytes,
+                wanted.source() != null && !wanted.source().costsLittle(),
+                (filtering, out) -> DocumentJson.got(got, wanted.id(), wanted.source(), filtering, out));
     }
 
     private CompletableFuture<Reply> getMany(ApiCall call) {

@@ -90,8 +90,8 @@ final class Offers {
     /** The fresh ones come first, oldest first. */
     List<Offer> all() {
         List<Offer> all = new ArrayList<>();
-        fresh.forEach((id, kept) -> all.add(
-                new Offer(id, kept.segment().bytes(), kept.segment().fields(), true, isMerged(id))));
+        fresh.forEach((id, kept) ->
+                all.add(new Offer(id, kept.segment().bytes(), kept.segment().fields(), true, isMerged(id))));
         present.forEach((id, size) -> {
             if (!fresh.containsKey(id)) {
                 all.add(new Offer(id, size.bytes(), size.fields(), false, false));
@@ -102,8 +102,8 @@ final class Offers {
 
     void expire() {
         List<Fresh> old = fresh.values().stream()
-                .filter(kept ->
-                        closed || loop.hasElapsed(kept.sinceNs(), copy.isBehind() ? FRESH_IN_BACKLOG : FRESH_FOR)
+                .filter(kept -> closed
+                        || loop.hasElapsed(kept.sinceNs(), copy.isBehind() ? FRESH_IN_BACKLOG : FRESH_FOR)
                         || (isMerged(kept.segment().id()) && copy.isCramped()))
                 .toList();
         for (Fresh kept : old) {
