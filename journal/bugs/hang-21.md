@@ -8,6 +8,8 @@
 
 **What it broke.** A tester, a model, found that this allowance outlasted a producer's patience, by 8 s for each MB. The patience is now looked at after each timeout (`theTimeThatIsAllowedForSendingDoesNotOutlastThePatience`).
 
+**The same mistake elsewhere.** On a link of 3 Mbit/s `load` gave up on its oldest batch after 60 s, while others got through. It now counts from the last acknowledgement of any write (`StallWatchTest`).
+
 **Test.** `BacklogTest.whatANarrowLinkIsStillCarryingIsNotSentAgain`.
 
 **Cost.** A lost message of 1 MiB is resent after 11 s and not 3, unless its connection breaks, its shard moves or a detour is found first.

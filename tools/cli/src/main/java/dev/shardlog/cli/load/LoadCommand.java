@@ -2,7 +2,6 @@ package dev.shardlog.cli.load;
 
 import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
-import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.documents.mapping.Field;
@@ -188,11 +187,7 @@ public final class LoadCommand extends CliCommand {
                 mapping.declare(added);
                 checkNoneWasMappedOtherwise(added, mapping.fields());
             }
-            Loader loader = new Loader(
-                    new CheckedAppend(client.newProducer(ProducerOptions.DEFAULT)::append, client.http()::rejections),
-                    index,
-                    documents,
-                    new Report(out));
+            Loader loader = Loader.through(client, index, documents, new Report(out));
             Loader.Progress done;
             try {
                 done = loader.run();

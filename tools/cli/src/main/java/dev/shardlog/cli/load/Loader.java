@@ -1,5 +1,8 @@
 package dev.shardlog.cli.load;
 
+import dev.shardlog.client.Producer;
+import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
@@ -11,9 +14,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
 /**
@@ -47,6 +47,7 @@ public final class Loader {
     private final DocumentFile file;
     private final Listener listener;
     private final Deque<Sent> inFlight = new ArrayDeque<>();
+    private final StallWatch stalls;
     private final RepeatedIds ids = new RepeatedIds();
     private List<Write> batch = new ArrayList<>();
     private List<Long> lines = new ArrayList<>();
@@ -62,6 +63,24 @@ public final class Loader {
             String index,
             DocumentFile file,
             Listener listener) {
+        this(append, new StallWatch(PATIENCE, System::nanoTime), index, file, listener);
+    }
+
+    /** Through a producer, with each batch checked by the indexers. */
+    public static Loader through(ShardlogClient client, String index, DocumentFile file, Listener listener) {
+        StallWatch stalls = new StallWatch(PATIENCE, System::nanoTime);
+        Producer producer = client.newProducer(ProducerOptions.DEFAULT);
+        CheckedAppend append = new CheckedAppend(writes -> producer.append(writes, stalls), client.http()::rejections);
+        return new Loader(append, stalls, index, file, listener);
+    }
+
+    private Loader(
+            Function<List<Write>, CompletableFuture<Rejections>> append,
+            StallWatch stalls,
+            String index,
+            DocumentFile file,
+            Listener listener) {
+        this.stalls = stalls;
         WriteRules.checkIndex(index);
         this.append = append;
         this.index = index;
@@ -149,17 +168,7 @@ public final class Loader {
 
     private void awaitOldest() {
         Sent oldest = inFlight.removeFirst();
-        Rejections rejections;
-        try {
-            rejections = oldest.acks().get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
-        } catch (ExecutionException failed) {
-            throw Failure.of(failed);
-        } catch (TimeoutException stalled) {
-            throw Failure.unknown("some shard has taken no writes for " + PATIENCE.toSeconds() + " s");
-        } catch (InterruptedException interrupted) {
-            Thread.currentThread().interrupt();
-            throw Failure.unknown("the load was interrupted");
-        }
+        Rejections rejections = stalls.await(oldest.acks());
         bytesInFlight -= oldest.bytes();
         rejections.rejected().forEach(row -> listener.rejected(oldest.lines().get(row.ack()), row.reason()));
         rejected += rejections.rejected().size();
