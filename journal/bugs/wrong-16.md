@@ -18,3 +18,6 @@
 **Cost.** Three records of the Java client have more components, which breaks only code that constructs them.
 
 **The same mistake elsewhere.** `/metrics` gave the same lower bounds as values. It now has a `_partial` series beside each, and leaves out the size of a partition that nobody has reported. The same test of health shows it.
+
+**A later tester,** a model, saw "Documents: 0" and no warning again while the indexers started. A copy that was opening reported zeros, and one that replayed the log its past; the first replica that was up counted the rejections, ready or not.
+Each copy now reports its own count, and only those that have caught up are believed. The test is `RejectionCountTest`. An indexer's figure `rejections_counted` is gone.

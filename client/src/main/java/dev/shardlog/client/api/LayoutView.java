@@ -24,7 +24,7 @@ public record LayoutView(List<PartitionView> partitions, List<PartitionView> nex
     /**
      * Its sizes are those of its largest copy.
      *
-     * @param unreported whether no copy has reported, so that they are unknown, and given as 0
+     * @param unreported whether no copy that has caught up has reported, so that they are unknown, and given as 0
      */
     public record PartitionView(
             int id, List<Integer> shards, long documents, long bytes, List<ReplicaView> replicas, boolean unreported) {

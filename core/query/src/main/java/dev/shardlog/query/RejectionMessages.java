@@ -7,9 +7,6 @@ import java.util.List;
 
 /** What indexers are asked about acknowledged writes that were not applied. {@code indexes} are names and patterns. */
 public final class RejectionMessages {
-    /** The figure of an indexer's condition. Each partition is counted by one replica, so the sum is the cluster's. */
-    public static final String FIGURE = "rejections_counted";
-
     private RejectionMessages() {}
 
     /** Counts those that the log still holds, once every write below the floors has been applied. */

@@ -28,8 +28,16 @@ public record Condition(
      * @param caughtUp whether it is ready for searches
      * @param durable whether it has caught up at least once, and the bucket and the log could rebuild it as it is
      * @param writes how many it has applied since the cluster was created
+     * @param rejections how many acknowledged writes that the log still holds it has not applied
      */
-    public record Copy(int partition, boolean caughtUp, boolean durable, long documents, long bytes, long writes) {}
+    public record Copy(
+            int partition,
+            boolean caughtUp,
+            boolean durable,
+            long documents,
+            long bytes,
+            long writes,
+            long rejections) {}
 
     /** The log data on the disk of a broker or an object store. */
     public static final String STORED_BYTES = "stored_bytes";

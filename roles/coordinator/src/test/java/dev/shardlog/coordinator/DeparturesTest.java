@@ -61,7 +61,7 @@ class DeparturesTest {
                                 Map.of(),
                                 List.of(),
                                 List.of(),
-                                List.of(new Condition.Copy(0, true, true, 0, 0, 0)))));
+                                List.of(new Condition.Copy(0, true, true, 0, 0, 0, 0)))));
         for (int step = 0; step < 10; step++) {
             state = new ReplicaMover(() -> 0)
                     .plan(state, conditions)

@@ -111,7 +111,8 @@ final class ReplicaMoverTest {
                 durable,
                 documents * shards / SHARDS,
                 1000 * documents * shards / SHARDS,
-                writes * shards / SHARDS);
+                writes * shards / SHARDS,
+                0);
     }
 
     private static void assertShape(Layout layout, int partitions, int replicas) {

@@ -41,7 +41,6 @@ final class HostedPartition {
     private @Nullable SegmentScrubber segments;
     private long[] openedAt = {};
     private String opening = "opening its files";
-    private long rejections;
     private boolean held;
     private boolean saving;
 
@@ -257,7 +256,7 @@ final class HostedPartition {
 
     Condition.Copy report(ClusterState state, boolean warm) {
         if (replica == null) {
-            return new Condition.Copy(partition.id(), false, false, 0, 0, 0);
+            return new Condition.Copy(partition.id(), false, false, 0, 0, 0, 0);
         }
         return new Condition.Copy(
                 partition.id(),
@@ -265,7 +264,8 @@ final class HostedPartition {
                 isDurable(replica, state),
                 replica.store().tally().documents(),
                 replica.store().tally().bytes(),
-                Arrays.stream(replica.searchable()).sum());
+                Arrays.stream(replica.searchable()).sum(),
+                replica.rejections().total());
     }
 
     /** A partition that is being built needs a snapshot of its own, since those that it came from will be deleted. */
@@ -294,12 +294,6 @@ final class HostedPartition {
 
     long lagMillis() {
         return replica == null ? 0 : replica.lag().millis();
-    }
-
-    /** 0 unless this is the first of its replicas that are up, so that each is counted once. */
-    long rejections(ClusterState state) {
-        rejections = replica == null ? rejections : replica.rejections().total();
-        return Recovery.replicasUp(state, partition).indexOf(around.name()) == 0 ? rejections : 0;
     }
 
     long failedWrites() {

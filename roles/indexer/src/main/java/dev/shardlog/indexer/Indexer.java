@@ -172,9 +172,6 @@ public final class Indexer {
         figures.put(
                 "failed_writes",
                 holdings.stream().mapToLong(HostedPartition::failedWrites).sum());
-        figures.put(
-                RejectionMessages.FIGURE,
-                asked.stream().mapToLong(holding -> holding.rejections(state)).sum());
         figures.put("snapshot_bytes_uploaded", around.uploadedBytes().sum());
         figures.put(Condition.SEGMENT_FIELDS, around.fields().fieldsInSegments());
         figures.put(Condition.FREE_FIELDS, around.fields().freeFields());

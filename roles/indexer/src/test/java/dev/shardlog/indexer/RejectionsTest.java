@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.RejectionFinder.Cursor;
-import dev.shardlog.query.RejectionMessages;
+import dev.shardlog.runtime.Condition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,10 +34,12 @@ class RejectionsTest {
         rig.awaitReady();
         rig.world.runFor(Duration.ofSeconds(3));
 
-        assertThat(rig.conditions.values().stream()
-                        .mapToLong(condition -> condition.figures().get(RejectionMessages.FIGURE))
-                        .sum())
-                .isEqualTo(3);
+        assertThat(rig.conditions.values())
+                .isNotEmpty()
+                .allSatisfy(condition -> assertThat(condition.copies().stream()
+                                .mapToLong(Condition.Copy::rejections)
+                                .sum())
+                        .isEqualTo(3));
         assertThat(page(rig, "shop", Cursor.FIRST)).isEqualTo(expected);
         rig.nodes.get("indexer-1").kill();
         assertThat(page(rig, "sh*", Cursor.FIRST)).isEqualTo(expected);

@@ -18,7 +18,6 @@ import dev.shardlog.gateway.log.ConsumerEndpoints;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.protocol.ShardSet;
-import dev.shardlog.query.RejectionMessages;
 import dev.shardlog.runtime.Condition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -68,10 +67,7 @@ final class Diagnosis {
                 shardsWhere(shard -> !shard.hasArrived() && !held.contains(shard.number()) && !hasFallenBack(shard)),
                 unwritable,
                 unsearchable,
-                nodes.stream()
-                        .filter(node -> node.liveness().equals("up"))
-                        .mapToLong(node -> node.figures().getOrDefault(RejectionMessages.FIGURE, 0L))
-                        .sum(),
+                LayoutViews.rejections(state, conditions()),
                 new Switching(
                         state.backends().values().stream().map(this::view).toList(),
                         PlanEndpoints.views(state),

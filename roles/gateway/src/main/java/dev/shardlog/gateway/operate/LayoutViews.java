@@ -67,11 +67,29 @@ final class LayoutViews {
                 .orElse("");
     }
 
+    /** Of the partitions that are not unreported. */
+    static long rejections(ClusterState state, Map<String, Condition> conditions) {
+        CopyReports reports = new CopyReports(state, conditions);
+        return state.layout().partitions().stream()
+                .mapToLong(partition -> credibleCopies(partition, reports).stream()
+                        .mapToLong(Condition.Copy::rejections)
+                        .max()
+                        .orElse(0))
+                .sum();
+    }
+
+    /** One that is opening has no figures, and one that replays the log has those of the past. Those of a new partition show its progress. */
+    private static List<Condition.Copy> credibleCopies(Partition partition, CopyReports reports) {
+        boolean building = reports.state().layout().isBuilding(partition.id());
+        return partition.holders().stream()
+                .flatMap(name -> reports.of(partition, name).stream())
+                .filter(copy -> copy.caughtUp() || copy.durable() || building)
+                .toList();
+    }
+
     private static PartitionView view(Partition partition, CopyReports reports) {
         ClusterState state = reports.state();
-        List<Condition.Copy> copies = partition.holders().stream()
-                .flatMap(name -> reports.of(partition, name).stream())
-                .toList();
+        List<Condition.Copy> copies = credibleCopies(partition, reports);
         return new PartitionView(
                 partition.id(),
                 partition.shards(),
