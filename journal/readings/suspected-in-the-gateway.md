@@ -13,3 +13,10 @@ A fixer, a model, tried each suspicion. "Shown" is in the simulator, unless it s
 | A shard forgets a Java producer with a write in doubt | Read, and ran `RefusedProducerTest.itIsKeptWhileACopyIsInDoubt` | It fails for good with `GONE`, as J3 and N6 say. Nothing left in the shard tells a resend from a new write, so going on could double it |
 | `load` of new fields fails after 60 s while the indexers are away | Read only | Only if the log past the snapshots has over 200,000 records, or unapplied writes that make that index or those fields. It then loads nothing and says why. Going on would be [wrong-21](../bugs/wrong-21.md) again, so it stays |
 | `handle` and `exceptionally` stages turn a bug into a default | Listed every stage that does not look at its error, and read those of the gateway, its clients and the reader | Two could: a write's refresh, and `LogReader.tails`. Their defaults were a 500 and a retry, and no wrong answer. The first now logs the bug and the second passes it on. Neither has a test, since no such bug is known. The stages of other roles were not changed |
+
+## Two later leads
+
+| Lead | Result |
+|---|---|
+| Health takes about 3 s without the metadata | Not reproduced on real processes. The longest answer took 0.8 s with the members killed, also on a node that had just started, 1.2 s with them paused, and 1.6 s with a writer paused too |
+| `WholeBody`'s timer of 10 s starts while a get is queued | It does, but each call has a connection of its own, so only one thread's queue lies between. A first burst of 1,000 gets, of the 1,024 allowed, ended within 1.9 s on busy cores. Not changed |
