@@ -17,6 +17,9 @@ The windows of known pipelines grow too, so a writer that is over its budget tak
 That room is now kept from both (`idempotencyKeysLeaveThatRoomToo`), and the budget leaves 192 MiB for the rest, down to a quarter of the heap.
 The tester also saw that one dead writer lifted every other's limit; they now take only its share. Packing and sweeping take turns too, since all shards were due at once and could stall the loop; that has no test.
 
+**So did the second.** A writer that returned lowered its heirs' limits at once, though they kept its shards for its probation, so they refused new producers meanwhile. A limit now falls only as shards leave
+(`aWriterThatReturnsMakesItsHeirsRefuseNoProducer`).
+
 **Rejected.** Forgetting early would be safe and kinder to new producers, but weakens the promise of 16,384. Reading idle producers back from the log on demand would make a cut need its old backend.
 
 **Tests.** `ProducerTableTest.theTablesOfAllShardsFitInHalfOfASmallWritersHeap` and `WriterMemoryTest`. The pacing of checkpoints has no test of its own.

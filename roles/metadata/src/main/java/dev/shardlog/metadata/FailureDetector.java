@@ -159,7 +159,7 @@ final class FailureDetector {
         return !writers.isEmpty() && writers.stream().noneMatch(Member::up);
     }
 
-    /** Whether so many nodes are quiet that load is the likely cause. One whole zone is more likely lost, and is left out. */
+    /** Whether so many nodes are quiet that load is the likely cause. A zone of which three quarters are is more likely lost, and is left out. */
     private boolean isSilenceWidespread() {
         List<Member> up =
                 feed.state().members().values().stream().filter(Member::up).toList();
@@ -168,9 +168,11 @@ final class FailureDetector {
                 .toList();
         Map<String, Long> sizes = up.stream().collect(groupingBy(Member::zone, counting()));
         long lostZone = quiet.stream().collect(groupingBy(Member::zone, counting())).entrySet().stream()
-                .filter(zone -> zone.getValue().equals(sizes.get(zone.getKey())) && zone.getValue() > 1)
+                .filter(zone -> {
+                    long size = sizes.getOrDefault(zone.getKey(), 0L);
+                    return 4 * zone.getValue() >= 3 * size && size > 1 && size < up.size();
+                })
                 .mapToLong(Map.Entry::getValue)
-                .filter(size -> size < up.size())
                 .max()
                 .orElse(0);
         return quiet.size() - lostZone > Math.max(2, (up.size() - lostZone) / 3);

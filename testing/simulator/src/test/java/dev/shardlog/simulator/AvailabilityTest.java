@@ -10,6 +10,7 @@ import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Detour;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
@@ -144,6 +145,19 @@ final class AvailabilityTest {
                 .noneMatch(shard -> shard.owner().equals(owner));
         lost.lift();
         assertThat(scene.verify()).isPositive();
+    }
+
+    @Test
+    @KnownBug(id = "hang-13", failsWith = "the shard's owner")
+    void andToAnHeirWithNoShardWhenOnlyObjectsMayBeUsed() {
+        Scene scene = withTwoWriters(1, OBJECTS);
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
+        String owner = scene.owner(0);
+        loseAllButKnocks(scene, owner);
+        var _ = scene.call(0).send();
+        scene.runMillis(10_000);
+
+        assertThat(scene.owner(0)).as("the shard's owner").isNotEqualTo(owner);
     }
 
     @Test

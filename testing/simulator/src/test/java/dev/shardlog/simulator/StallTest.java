@@ -367,6 +367,24 @@ class StallTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void aZoneThatLeavesButForOneNodeCostsNoMore(String start) {
+        Scene scene = new Scene(1, new SimCluster.Shape(14, 3, 1, 7, 7, 4), start, 3);
+        SimCluster cluster = scene.cluster;
+        cluster.bucket().setSpeed(SimBucket.Speed.S3);
+        SteadyWrites writes = new SteadyWrites(cluster, scene.clients, ofMillis(100));
+        scene.runMillis(6000);
+        List<String> zone = cluster.zone("writer-1").stream()
+                .filter(name -> cluster.roleOf(name) != Role.COORDINATOR)
+                .toList();
+        assertThat(cluster.zone("writer-1")).hasSize(zone.size() + 1);
+        Partition.of(zone, cluster.names(), true).impose(cluster);
+        scene.runMillis(5000);
+
+        assertThat(writes.longestWait(scene.clients.allShards())).isLessThan(ofSeconds(2));
+    }
+
+    @ParameterizedTest
     @MethodSource("days")
     void waitsAreNormalSoonAfterAHeldLinkOutOfAFrozenBackend(String start, int seed) {
         Day day = new Day(start, seed);

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,6 +53,10 @@ class StuckShardsTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void norDoThoseOnDeadServicesOfTheSameBackend(int dead) {
+        assertOthersTakeLargeWrites(dead, (scene, service) -> scene.cluster.node(service).kill());
+    }
+
+    private static void assertOthersTakeLargeWrites(int dead, BiConsumer<Scene, String> fault) {
         Scene scene = new Scene(1, new SimCluster.Shape(16, 1, 1, 1, 3, dead + 1, 0, Duration.ofDays(1)), OBJECTS);
         scene.runMillis(6000);
         Map<Boolean, List<Integer>> onDead = scene.clients.allShards().stream()
@@ -59,7 +66,7 @@ class StuckShardsTest {
         scene.clients.allShards().forEach(shard -> scene.call(shard).await());
         scene.cluster.node("metadata-1").kill();
         IntStream.rangeClosed(1, dead)
-                .forEach(service -> scene.cluster.node("object-log-" + service).kill());
+                .forEach(service -> fault.accept(scene, "object-log-" + service));
         var refused =
                 onDead.get(true).stream().map(shard -> writeLarge(scene, shard)).toList();
         scene.runMillis(3000);
@@ -70,6 +77,13 @@ class StuckShardsTest {
         var large = writeLarge(scene, onDead.get(false).getFirst());
         scene.runMillis(3000);
         assertThat(large).as("a large write to a healthy shard").isCompleted();
+    }
+
+    @Test
+    @KnownBug(id = "hang-9", failsWith = "a large write to a healthy shard")
+    void norDoThoseOnThreeServicesThatAnswerAndStoreNothing() {
+        assertOthersTakeLargeWrites(
+                3, (scene, service) -> scene.cluster.bucket().hold(call -> call.node().equals(service)));
     }
 
     private static CompletableFuture<?> writeLarge(Scene scene, int shard) {
