@@ -53,7 +53,8 @@ class StuckShardsTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void norDoThoseOnDeadServicesOfTheSameBackend(int dead) {
-        assertOthersTakeLargeWrites(dead, (scene, service) -> scene.cluster.node(service).kill());
+        assertOthersTakeLargeWrites(
+                dead, (scene, service) -> scene.cluster.node(service).kill());
     }
 
     private static void assertOthersTakeLargeWrites(int dead, BiConsumer<Scene, String> fault) {
@@ -65,8 +66,7 @@ class StuckShardsTest {
         onDead.values().forEach(shards -> assertThat(shards).hasSizeGreaterThan(1));
         scene.clients.allShards().forEach(shard -> scene.call(shard).await());
         scene.cluster.node("metadata-1").kill();
-        IntStream.rangeClosed(1, dead)
-                .forEach(service -> fault.accept(scene, "object-log-" + service));
+        IntStream.rangeClosed(1, dead).forEach(service -> fault.accept(scene, "object-log-" + service));
         var refused =
                 onDead.get(true).stream().map(shard -> writeLarge(scene, shard)).toList();
         scene.runMillis(3000);
@@ -83,7 +83,9 @@ class StuckShardsTest {
     @KnownBug(id = "hang-9", failsWith = "a large write to a healthy shard")
     void norDoThoseOnThreeServicesThatAnswerAndStoreNothing() {
         assertOthersTakeLargeWrites(
-                3, (scene, service) -> scene.cluster.bucket().hold(call -> call.node().equals(service)));
+                3,
+                (scene, service) ->
+                        scene.cluster.bucket().hold(call -> call.node().equals(service)));
     }
 
     private static CompletableFuture<?> writeLarge(Scene scene, int shard) {
