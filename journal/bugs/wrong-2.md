@@ -17,7 +17,7 @@ command has printed "Done", and the rollback of a finished order that was repeat
 
 **Plans that 0.3.0 stored** kept their inherited origins, so a rollback after the upgrade still undid the earlier order. A shard that is in none of a plan's waves was on the target already, and now stays there.
 Such a plan with no waves at all is a repeat or a subset of an earlier order, and nothing stored tells which, so its rollback is refused and points to `switch`. Reading the history's sentences would have told most cases apart, and guessed the rest.
-An old plan that hurried an unfinished one leaves that one's canary on the target. The tests are `PlansTest.aPlanOfAnEarlierRelease…`; they build the old form by hand.
+An old plan that hurried an unfinished one leaves that one's canary on the target. The tests are `PlansTest.aPlanOfAnEarlierRelease…`; they build the old form by hand. A plan that real processes of 0.3.0 had stored was rolled back rightly too.
 
 **Tests.** The last three of the cluster's `PlansTest`, `PlanTest.resumingReleasesNoWaveWhileTheCanaryHasFallenBack`, the gateway's `PlansTest.theRepeatOfAPausedOrderFindsItsPlanAndSoDoesItsDryRun`, and `SteerCommandTest`.
 
