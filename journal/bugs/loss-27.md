@@ -3,17 +3,20 @@
 **Open in part.** **Found by** reading (a model), as the suspicion "three of five clocks are wrong". Shown in the simulator.
 
 **How it showed.** With three clocks set 10 minutes ahead, a keyed write that was 10 s old was logged again. With 50 hours, cleanup deleted a log of seconds under a retention of 48 hours; it still waited for consumers.
-On one machine a single clock is all five. Clocks that were set back, by up to a year, did no harm.
+On one machine a single clock is all five.
 
 **Cause.** The cluster's time must follow most clocks, or it could never be corrected, and every age was a difference of two dates.
 
 **Fix.** `ClusterClock` remembers its steps of over 5 s, and can say what it read a while ago. Keys and segments expire only once they are old by that too.
 
+**A new tester broke that fix** on real processes. It went by the first step only, so a segment that ended while the clocks were 2 h behind was deleted once they were corrected. It now goes by the lowest setting of the period.
+My runs with clocks set back had ended no segment meanwhile.
+
 **Not taken.** Moving the time only when all five agree would split the running nodes from those that start later, and do nothing for one machine. Slewing never catches up with a day.
 
 **Tests.** `WrongClockTest.aLeapOfTheClustersTimeForgetsNoKeyEarly` and `aLeapOfTheClustersTimeShortensNoRetention`.
 
-**Cost.** After clocks that were behind are corrected, what was dated by them is kept for up to one more retention. Restarting the coordinators ends that.
+**Cost.** After clocks that were behind are corrected, cleanup lags by that much, for up to one retention. Restarting the coordinators ends that.
 
 **Left.** A writer or coordinator that starts after the leap cannot tell it from time that passed while it was down. `norDoesAWriterThatHasStartedSinceTheLeap` is expected to fail.
 Replicas' notes of outcomes and deletions, idle producers and retired mappings still age by the dates.

@@ -4,7 +4,7 @@ A fixer, a model, tried each suspicion, in the simulator unless it says "Real".
 
 | Suspicion | What was tried | Result |
 |---|---|---|
-| Three of five clocks are wrong | Set back or ahead by 10 minutes to a year, under writes, and then right again | Back did no harm. Ahead doubled a keyed write and cut the retention: [loss-27](../bugs/loss-27.md), fixed in part |
+| Three of five clocks are wrong | Set back or ahead by 10 minutes to a year, under writes, and then right again | A leap ahead doubled a keyed write and cut the retention, and so can the correction of clocks that were behind: [loss-27](../bugs/loss-27.md), fixed in part |
 | A misdated producer of 0.2.0 lands twice | A checkpoint of 0.2.0, and a resend once its date had come | It does: [loss-28](../bugs/loss-28.md), open |
 | Health is yellow while a shard takes no write | Every gateway was asked under 315 random cuts and pairs of cuts, one way or both | In 1 of the 7 runs with a stuck shard: [wrong-29](../bugs/wrong-29.md), fixed |
 | Health differs between nodes | The same runs | In 88. A node that cannot reach a writer is red, and now says why. The colours still differ |

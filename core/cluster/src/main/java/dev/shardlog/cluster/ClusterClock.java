@@ -115,12 +115,14 @@ public final class ClusterClock {
 
     /** See {@link Metadata#unsteppedMicrosAgo}. */
     long unsteppedMicrosAgo(Duration age) {
+        long earliest = Long.MAX_VALUE;
         for (Step step : steps) {
             if (!loop.hasElapsed(step.atNs(), age)) {
-                return step.offsetMicros() + loop.nowNs() / 1000 - TimeUnit.MICROSECONDS.convert(age);
+                earliest = Math.min(
+                        earliest, step.offsetMicros() + loop.nowNs() / 1000 - TimeUnit.MICROSECONDS.convert(age));
             }
         }
-        return Long.MAX_VALUE;
+        return earliest;
     }
 
     /** What health should say of this node's own clock. */

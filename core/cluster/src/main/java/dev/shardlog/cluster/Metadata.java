@@ -48,7 +48,7 @@ public interface Metadata {
     long nowMicros();
 
     /**
-     * If this node has seen the cluster's time being set within {@code age}: what it read that long ago. Nothing dated since is
+     * If this node has seen the cluster's time being set within {@code age}: what it would have read that long ago, by its lowest setting since. Nothing dated since is
      * that old, whatever the time is now. Otherwise {@link Long#MAX_VALUE}. Call it on the node's main loop.
      */
     default long unsteppedMicrosAgo(Duration age) {

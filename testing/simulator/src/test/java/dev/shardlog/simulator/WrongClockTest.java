@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -164,15 +165,17 @@ class WrongClockTest {
         assertThat(again.getFirst().position()).as("the resend's position").isEqualTo(claim.position());
     }
 
-    @Test
-    void aLeapOfTheClustersTimeShortensNoRetention() {
+    @ParameterizedTest
+    @CsvSource({"0, 48", "-2, 0"})
+    void aLeapOfTheClustersTimeShortensNoRetention(int hoursAtTheEnd, int hoursAfterwards) {
         scene.world.await(scene.clients.commit(new SettingsCommand.Configure(null, 30_000L, null, null)));
         scene.allowCleanup();
+        setThreeClocks(Duration.ofHours(hoursAtTheEnd));
         scene.call(0).await();
         var last = scene.open(0).id();
         long beforeNs = scene.world.nowNs();
         scene.switchTo(OBJECTS);
-        setThreeClocks(Duration.ofDays(2));
+        setThreeClocks(Duration.ofHours(hoursAfterwards));
 
         scene.until("cleanup", () -> scene.shard(0).chain().find(last) == null);
         assertThat(Duration.ofNanos(scene.world.nowNs() - beforeNs).toSeconds()).isBetween(30L, 35L);
