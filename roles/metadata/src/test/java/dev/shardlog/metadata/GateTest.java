@@ -1,5 +1,6 @@
 package dev.shardlog.metadata;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -415,17 +416,19 @@ final class GateTest {
         assertThat(rig.world.await(rig.client().sync()).fences()).hasSize(5);
     }
 
-    @Test
-    void nodesOnALoneMembersOwnHostDoNotVouchForItsDisk() {
+    @ParameterizedTest
+    @CsvSource({"UP, b4 to confirm", "DOWN, 1 of b4 to confirm"})
+    void nodesOnALoneMembersOwnHostDoNotVouchForItsDisk(Liveness far, String reason) {
         Rig rig = Rig.running(21, 1);
         MetadataClient client = rig.client();
         for (Address at : List.of(new Address("m0", 2), new Address("m0", 3), new Address("far", 4))) {
             Member broker = new Member("b" + at.port(), Role.BROKER, "a", "brokers", at, "", 1, Liveness.UP);
             rig.world.await(client.commit(new MemberCommand.Join(broker, 0)));
         }
+        rig.world.await(client.commit(new MemberCommand.Judge("b4", 1, far)));
         rig.restart(0);
         rig.testifyAs("b2", "b3");
-        assertWaits(rig, 0, "b4 to confirm");
+        assertWaits(rig, 0, reason);
     }
 
     @Test

@@ -254,6 +254,28 @@ final class OldMetadataTest {
         assertThat(cluster.condition(FIRST).waitingFor()).contains("a newer disk", "broker-1");
     }
 
+    @Test
+    @KnownBug(id = "hang-34", failsWith = "the object store lacks the object")
+    void anOperatorCanGoOnFromOldMetadataWhoseOpenSegmentHasBeenPacked() {
+        World world = new World(1);
+        SimCluster cluster = new SimCluster(world, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 0, Duration.ofHours(1)), OBJECTS);
+        cluster.awaitGreen();
+        Clients clients = new Clients(cluster);
+        SteadyWrites writes = new SteadyWrites(cluster, clients, Duration.ofMillis(100));
+        world.runFor(Duration.ofSeconds(1));
+        writes.finish();
+        SimDisk old = cluster.node(FIRST).disk().copy();
+        world.await(clients.order(BROKERS, clients.allShards()));
+        world.runFor(Duration.ofSeconds(30));
+
+        cluster.names().forEach(name -> cluster.node(name).kill());
+        cluster.node("operator").kill();
+        cluster.names().forEach(cluster::forgetSeenVersion);
+        cluster.names().forEach(name -> cluster.start(name, name.equals(FIRST) ? old : cluster.node(name).disk()));
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.condition("writer-1").waitingFor()).isEmpty();
+    }
+
     private static void commit(SimCluster cluster, long from, long to) {
         MetadataClient client = cluster.process("coordinator-1").metadata();
         LongStream.range(from, to)
