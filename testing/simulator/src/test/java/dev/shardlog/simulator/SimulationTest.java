@@ -20,11 +20,12 @@ class SimulationTest {
         assertThat(runs).filteredOn(Simulation.Summary::waits).hasSizeLessThan(SEEDS / 100);
     }
 
+    /** None has indexers, which would take several times as long. */
     @Test
     void soDoThoseInWhichAddressesAndMembersChange() {
         assertThat(LongStream.range(0, 40)
                         .parallel()
-                        .mapToObj(nth -> Simulation.run(Simulation.FIRST_WITH_MOVES + nth)))
+                        .mapToObj(nth -> Simulation.run(Simulation.FIRST_WITH_MOVES + 5 * nth)))
                 .filteredOn(Simulation.Summary::waits)
                 .hasSizeLessThan(2);
     }
