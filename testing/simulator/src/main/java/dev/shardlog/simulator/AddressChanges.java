@@ -1,13 +1,13 @@
 package dev.shardlog.simulator;
 
-import java.util.ArrayList;
-import dev.shardlog.loglet.Placement;
-import dev.shardlog.log.Segment;
-import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Addresses change hands: two nodes swap theirs, or a new node listens where a stopped one did. */
@@ -28,7 +28,12 @@ final class AddressChanges {
     }
 
     List<Runnable> all() {
-        return List.of(this::swap, () -> usurp(movable()), this::usurpBrokerInFailover, this::usurpBrokerInFailover, this::usurpBrokerInFailover);
+        return List.of(
+                this::swap,
+                () -> usurp(movable()),
+                this::usurpBrokerInFailover,
+                this::usurpBrokerInFailover,
+                this::usurpBrokerInFailover);
     }
 
     private List<String> movable() {

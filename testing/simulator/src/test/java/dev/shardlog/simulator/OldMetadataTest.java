@@ -258,7 +258,8 @@ final class OldMetadataTest {
     @KnownBug(id = "hang-34", failsWith = "the object store lacks the object")
     void anOperatorCanGoOnFromOldMetadataWhoseOpenSegmentHasBeenPacked() {
         World world = new World(1);
-        SimCluster cluster = new SimCluster(world, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 0, Duration.ofHours(1)), OBJECTS);
+        SimCluster cluster =
+                new SimCluster(world, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 0, Duration.ofHours(1)), OBJECTS);
         cluster.awaitGreen();
         Clients clients = new Clients(cluster);
         SteadyWrites writes = new SteadyWrites(cluster, clients, Duration.ofMillis(100));
@@ -271,7 +272,9 @@ final class OldMetadataTest {
         cluster.names().forEach(name -> cluster.node(name).kill());
         cluster.node("operator").kill();
         cluster.names().forEach(cluster::forgetSeenVersion);
-        cluster.names().forEach(name -> cluster.start(name, name.equals(FIRST) ? old : cluster.node(name).disk()));
+        cluster.names()
+                .forEach(name -> cluster.start(
+                        name, name.equals(FIRST) ? old : cluster.node(name).disk()));
         world.runFor(Duration.ofSeconds(20));
         assertThat(cluster.condition("writer-1").waitingFor()).isEmpty();
     }
