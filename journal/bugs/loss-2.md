@@ -45,6 +45,7 @@ as when backends are down or a writer that keeps its shards misses the metadata.
 | List the lost writes as rejections | An indexer cannot tell them from those that the deletion was meant for, except by clocks |
 
 **What that opened.** A request now spends longer between its first plan and its commit, and one that stalled there deleted the index that had been loaded since its resend. It now deletes only the generation that it first found.
+A tester, a model, then found that a deletion whose caller had gone was tried again for 10 s, while its reservation stopped the index's writes. That refusal now ends the request (`LateRequestsTest.aDeletionWhoseCallerHasGoneHoldsUpNoWrite`).
 
 **Tests.** `UnheardDeletionTest`, and `NameChangesTest.nothingIsDeletedWhileAnHeirCannotSealAWriterThatNobodyReaches`.
 

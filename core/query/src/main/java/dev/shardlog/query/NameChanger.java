@@ -116,9 +116,11 @@ final class NameChanger {
     private CompletableFuture<Commit> commit(IndexClient.Committer by, NameChange change) {
         long nowMicros = access.metadata.nowMicros();
         Command.Put command = change.command(ProducerId.issue(access.loop, nowMicros));
-        CompletableFuture<ClusterState> outcome = by.commit(
-                change.summary().isEmpty() ? command : new Command.Noted(change.summary(), command),
-                ReplicaSelector.PATIENCE);
+        Command noted = change.summary().isEmpty() ? command : new Command.Noted(change.summary(), command);
+        // What it throws at once, as when the caller has gone, is an outcome too. Trying again would keep names
+        // reserved.
+        CompletableFuture<ClusterState> outcome =
+                Done.now().thenCompose(ready -> by.commit(noted, ReplicaSelector.PATIENCE));
         return outcome.handle((after, error) -> {
             if (error != null && Failure.of(error).kind() == Failure.Kind.CONFLICT) {
                 throw Failure.retryable(Failure.of(error).getMessage());

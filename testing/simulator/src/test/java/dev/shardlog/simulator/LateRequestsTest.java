@@ -488,6 +488,18 @@ final class LateRequestsTest {
     }
 
     @Test
+    void aDeletionWhoseCallerHasGoneHoldsUpNoWrite() {
+        doing("PUT /blue").run();
+        CompletableFuture<Answer> abandoned = send(SLOW, "DELETE /blue", new DefaultHttpHeaders(), true);
+        world.runFor(Duration.ofMillis(200));
+        CompletableFuture<Answer> write = send(OTHER, "PUT /blue/_doc/1 {}");
+        world.runFor(Duration.ofMillis(500));
+
+        assertThat(write).isCompletedWithValueMatching(answer -> answer.status() == 201);
+        assertThat(abandoned).isCompletedWithValueMatching(answer -> answer.status() == 503);
+    }
+
+    @Test
     void aLateMappingYieldsToADeletionThatFoundNoIndex() {
         HttpHeaders headers = asOfNow();
         assertThat(ask("DELETE /blue").status()).isEqualTo(404);

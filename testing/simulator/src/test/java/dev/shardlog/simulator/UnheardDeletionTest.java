@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.mapping.Reservations;
 import dev.shardlog.protocol.Ack;
@@ -122,6 +123,18 @@ class UnheardDeletionTest {
         news.lift();
 
         assertKept(acks, deletion);
+    }
+
+    @Test
+    void aWriterThatWakesTakesWritesWhileTheMetadataIsDown() {
+        cluster.node(WRITER).pause();
+        cluster.names(Role.METADATA).forEach(name -> cluster.node(name).kill());
+        world.runFor(Duration.ofSeconds(10));
+        cluster.node(WRITER).resume();
+
+        CompletableFuture<List<Ack>> acks = write("shop");
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(acks).isCompleted();
     }
 
     @Test
