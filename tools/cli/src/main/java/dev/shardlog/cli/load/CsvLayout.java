@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,10 +150,25 @@ record CsvLayout(
 
         /** Commas are common in cells, so they lose a tie with a delimiter that splits as many rows. Tabs are so rare that they need none. */
         boolean beats(Reading other) {
+            if (delimiter == '\t' && isTable() && other.isTable() && onlyPads(other.delimiter)) {
+                return false;
+            }
             boolean splitsAsMany = split() >= other.split();
             return score() > other.score()
                     || (score() > 0 && score() == other.score() && other.delimiter == ',' && splitsAsMany)
                     || (delimiter == '\t' && isTable() && splitsAsMany);
+        }
+
+        /** Whether in the header it comes only at the line's ends, or beside the other delimiter. */
+        private boolean onlyPads(char other) {
+            List<String> cells = belowTitles().rows.getFirst().cells().stream()
+                    .map(String::strip)
+                    .filter(cell -> !cell.isEmpty())
+                    .toList();
+            String mark = String.valueOf(other);
+            return IntStream.range(1, cells.size())
+                    .allMatch(
+                            i -> cells.get(i - 1).endsWith(mark) || cells.get(i).startsWith(mark));
         }
 
         Reading belowTitles() {

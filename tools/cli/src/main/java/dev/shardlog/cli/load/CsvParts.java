@@ -86,8 +86,12 @@ final class CsvParts {
             throw new Unreadable("line " + row.line()
                     + " has the header's names in another order; load the parts of the file one by one");
         }
+        // Flags may repeat their columns' names, beside a code or a price.
+        boolean mayBeNames = names.contains(cells.getFirst())
+                || cells.stream().allMatch(cell -> cell.chars().noneMatch(Character::isDigit));
         if (2 * shared >= cells.size()
-                && (layout.guessed() || (previous != null && hasWordsBelowFigures(cells, previous.stripped())))) {
+                && ((layout.guessed() && mayBeNames)
+                        || (previous != null && hasWordsBelowFigures(cells, previous.stripped())))) {
             throw new Unreadable(
                     "line " + row.line() + " looks like another header; load the parts of the file one by one"
                             + (layout.guessed() ? ", or pass --header-line if it is data" : ""));

@@ -246,6 +246,20 @@ class MisreadingTest implements RowSink {
     }
 
     @Test
+    void aTabThatOnlyPadsIsNoDelimiter() throws IOException {
+        for (String row : List.of("%s,%s,%s\t\n", "%s\t,%s,%s\n", "%s;\t%s;%s\n")) {
+            read("f.csv", row.formatted("id", "name", "price") + row.formatted("A", "Pot", "2"));
+            assertThat(ids).containsExactly("A");
+        }
+    }
+
+    @Test
+    void flagsThatRepeatTheirColumnsNamesMakeNoHeader() throws IOException {
+        read("f.csv", "id,New,Sale,price\nA0,new,sale,3\nA1,new,sale,\n");
+        assertThat(ids).containsExactly("A0", "A1");
+    }
+
+    @Test
     void aTabBeatsMoreCommas() throws IOException {
         read("f.tsv", "id\tsize (l, w, h)\nA\t1, 20, 30\n");
         assertThat(rows).containsExactly("{'id':'A','size (l, w, h)':'1, 20, 30'}");
