@@ -24,7 +24,16 @@ A node that hears no metadata keeps a document request with a new field or index
 Each has a test in `MetadataOutageTest` that is expected to fail.
 
 **A link whose commit is in doubt** still holds up its shard's consumers. The case that stops the members just as a group of shards rolls still meets one in some runs. A record names its segment, and that is the new one if the link has committed, and perhaps the old one if not. Naming either would trade the wait for a wrong answer.
-Ending it needs a roll that is announced in one commit and then needs no other, which changes readers, takeovers and the model. That was not tried.
+No small way is sound. Each was worked through on paper, and none was built:
+
+| Way | Fails because |
+|---|---|
+| Name the old segment, or withdraw the roll | The link may have committed. The position then lies in the new segment, and its record changes its name |
+| Name the new segment | A takeover may come first. It finds those writes in the old one, and the new id dies |
+| Name none, as a roll keeps its backend | Programs written for 0.3.0 may rely on each record's `segment` |
+| Hold writes until the link commits | The outage then stops writers in place of consumers |
+| Link at a position ahead of the tail | The same doubt returns when the tail gets there, and a takeover before that leaves a gap |
+| Announce the roll as a takeover does, and begin it only after that commit | Sound, it seems, but not small. The chain lacks an announced segment's start, so readers would have to get that from the writer. A takeover would have to end the old segment below its tail. A checkpoint of several blocks cannot be announced, and a cut would have to settle the announcement first |
 
 **A new field that is in the log** still stops its shard's other indexes: one from `_append` or the Java client, or from the first 1.5 s of an outage. Refusing those would stop a log that promises to take writes.
 Applying other indexes meanwhile needs a position for each index in checkpoints, snapshots and shared segments. Setting the record aside in a note needs no less, since two replicas at one position would then differ (O7), and share segments.

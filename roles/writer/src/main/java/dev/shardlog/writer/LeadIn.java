@@ -46,6 +46,10 @@ final class LeadIn implements Loglet.Listener {
         return over;
     }
 
+    boolean hasBeenConfirmed() {
+        return rounds > 0;
+    }
+
     void copy(Block block) {
         if (!over && roundBytes + block.size() <= maxRoundBytes) {
             append(block.movedTo(spare, appended));

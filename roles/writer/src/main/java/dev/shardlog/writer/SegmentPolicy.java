@@ -200,7 +200,7 @@ final class SegmentPolicy {
                     && !log.current().isBroken()
                     && (log.current().lacksCopy() || isDueToRoll(log, log.lag()))
                     && metadata.reachable()
-                    && mayRoll()
+                    && hasMetadataAnswered()
                     && pacer.admits()) {
                 log.roll();
                 pacer.count(log);
@@ -209,7 +209,7 @@ final class SegmentPolicy {
     }
 
     /** A link that meets an outage holds up the shard's consumers, and an outage takes a while to show. So it asks first. */
-    private boolean mayRoll() {
+    private boolean hasMetadataAnswered() {
         if (!metadataAnswered && !askingMetadata) {
             askingMetadata = true;
             loop.after(
@@ -236,7 +236,8 @@ final class SegmentPolicy {
             leadIn = new LeadIn(loop, backends.apply(to.backend()), to, log.newSegmentId(), roundBytes, steerSoon);
             owned.lead(leadIn);
         }
-        return leadIn.isOver();
+        // A place that has confirmed nothing may be waiting for the metadata, and a bridge to it would wait as long.
+        return leadIn.isOver() && (leadIn.hasBeenConfirmed() || hasMetadataAnswered());
     }
 
     private boolean isDueToRoll(ShardLog log, Duration lag) {

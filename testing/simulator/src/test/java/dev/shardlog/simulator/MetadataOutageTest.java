@@ -4,11 +4,14 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.log.Segment;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +85,30 @@ class MetadataOutageTest {
                 IntStream.range(0, 4).mapToObj(shard -> idle.call(shard).send()).toList();
         idle.runMillis(1000);
         assertThat(writes).allSatisfy(write -> assertThat(write).isCompleted());
+    }
+
+    @Test
+    void norDoesASwitchToItThatMeetsTheOutageStopWrites() {
+        scene.cluster.reboot("object-log-1");
+        scene.cluster.node("object-log-2").kill();
+        scene.runMillis(15_000);
+        Wires.Rule renewal = scene.world
+                .wires()
+                .drop(message -> message.from().startsWith("object-log")
+                        && message.request() instanceof MetadataProtocol.CommitCommand commit
+                        && commit.command() instanceof Command.Put);
+        scene.order(OBJECTS);
+        scene.until("the renewal of the label", () -> renewal.hits() > 0);
+        List<String> members = scene.cluster.names(Role.METADATA);
+        members.forEach(name -> scene.cluster.node(name).kill());
+        scene.runMillis(3000);
+        var write = scene.call(0).send();
+        scene.runMillis(1000);
+        assertThat(write).isCompleted();
+
+        renewal.lift();
+        members.forEach(scene.cluster::reboot);
+        scene.awaitSettled(OBJECTS);
     }
 
     /** Has a shop with an indexer lose its metadata store, and returns its client. */
