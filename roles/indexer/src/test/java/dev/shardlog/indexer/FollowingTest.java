@@ -43,9 +43,11 @@ class FollowingTest {
     /** By indexer, the longest that applied text has waited to become searchable. */
     private final Map<String, Long> worstMillis = new TreeMap<>();
 
+    private int bufferBytes = 1 << 20;
+
     private void start(long seed, String... zones) {
         rig = new Rig(seed, 3, 4, 4, 1);
-        rig.tuning = new IndexerTuning(Duration.ofMillis(200), 1 << 20, 200_000, 2, 64 << 10);
+        rig.tuning = new IndexerTuning(Duration.ofMillis(200), bufferBytes, 200_000, 2, 64 << 10);
         for (int i = 0; i < zones.length; i++) {
             rig.zones.put(ALL.get(i), zones[i]);
         }
@@ -224,6 +226,19 @@ class FollowingTest {
         run(8);
         assertThat(inverting(ALL)).containsExactly(first);
         assertFresh(without(first), 800);
+        assertAllAgree();
+    }
+
+    @Test
+    void aFollowerThatHasFallenBehindCatchesUpThoughItsBufferIsSmall() {
+        bufferBytes = 6 << 10;
+        start(1);
+        String follower = without(leader()).getLast();
+        rig.nodes.get(follower).pause();
+        run(20);
+        rig.nodes.get(follower).resume();
+        run(20);
+        assertThat(figure(follower, "lag_millis")).isLessThan(1500);
         assertAllAgree();
     }
 

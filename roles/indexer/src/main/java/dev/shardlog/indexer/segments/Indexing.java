@@ -138,8 +138,11 @@ public final class Indexing {
                 && progress.isSteady(status.applied(), copy.applied())
                 && status.fitness() == Fitness.SLOW
                 && !Positions.reach(status.applied(), copy.applied());
+        // A fit leader's segments are too far ahead of it, and a wait for each buffer could keep it behind for good.
+        boolean outrun = status != null && status.fitness() == Fitness.FIT && copy.isBehind() && copy.isFull();
         boolean late = !overloaded
-                && ((age.compareTo(patience) > 0 && pending.hasStalled(patience))
+                && (outrun
+                        || (age.compareTo(patience) > 0 && pending.hasStalled(patience))
                         || loop.hasBeenAwake(roomyAwakeNs, patience))
                 && loop.hasBeenAwake(chosenAwakeNs, loop.timings().leaderLate());
         boolean tidies = loop.hasBeenAwake(Math.max(chosenAwakeNs, builtAwakeNs), TIDY_PERIOD);
