@@ -19,6 +19,9 @@
 
 **Cost.** Two more segments in each shard's chain. A PUT for the reserve carries one item of user metadata.
 
+**Packs.** A tester read that a full store never drains the upload queue, behind which compaction waits. One lagging shard then pinned all shards' objects. Compaction now goes on once the store has refused uploads for 3 s
+(`CleanupTest.soItDoesInAStoreThatIsTooFullForTheUploadsThatWait`, seen to fail first).
+
 **Quotas.** Ceph and MinIO refuse with 403 and 400, which did not count as full, so no shard cut to a checkpoint. In simulation 20 KB of room then freed none of 64 shards, and with those errors taken for a full store it freed all
 (`S3ErrorsTest`, `aBucketWithAQuotaNeedsOnlyALittleRoom`). No real store with a quota was tried.
 

@@ -77,9 +77,12 @@ final class UploadIntake implements Uploader.Listener {
         return incarnation;
     }
 
-    /** Windows and packs wait while appends queue, until the catalog is full: nothing else keeps it from growing. */
+    /**
+     * Windows and packs wait while appends queue, until the catalog is full: nothing else keeps it from growing. Nor do they wait
+     * in a full store, where only a pack may make room.
+     */
     boolean defersCompaction() {
-        return uploader.freeBytes() < 2 * marginBytes && catalog.runs() < maxRuns;
+        return uploader.freeBytes() < 2 * marginBytes && catalog.runs() < maxRuns && !(uploader.isRefused() && isStalled());
     }
 
     void doubtStore() {

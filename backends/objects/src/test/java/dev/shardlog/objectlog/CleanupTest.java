@@ -52,6 +52,21 @@ class CleanupTest {
     }
 
     @Test
+    void soItDoesInAStoreThatIsTooFullForTheUploadsThatWait() {
+        scene.write(20, 1000, List.of(laggard, neighbour));
+        scene.bucket.setCapacity(30_000, key -> key.contains("/o-"));
+        TestAppender waiting = scene.open(4);
+        for (long bytes = 0; bytes < Tunings.SMALL.shareBytes(); bytes += 1000) {
+            waiting.append(1, 1000);
+        }
+        scene.pass(1000);
+        scene.end(laggard);
+        scene.registry.trim(neighbour.segment());
+        scene.until("room for an upload", () -> waiting.durable() > 0);
+        scene.assertHolds(laggard, 20);
+    }
+
+    @Test
     void onePackHoldsSeveralSegmentsOfAShardAndStaysUntilTheLastIsDead() {
         TestAppender second = scene.open(new SegmentId(0, 1, 1));
         scene.write(3, laggard, second);

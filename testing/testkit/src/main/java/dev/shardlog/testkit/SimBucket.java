@@ -84,6 +84,7 @@ public final class SimBucket {
     private final Set<String> damagedKeys = new HashSet<>();
     private long putBytes;
     private long capacityBytes = Long.MAX_VALUE;
+    private Predicate<String> isCapped = key -> true;
     private long quotaBytes = Long.MAX_VALUE;
     private long linkBytesPerSecond;
     private int putsOnLink;
@@ -124,7 +125,13 @@ public final class SimBucket {
 
     /** While it holds so much, it refuses every put but those for the reserve, as the bundled store does. */
     public void setCapacity(long bytes) {
+        setCapacity(bytes, key -> true);
+    }
+
+    /** The same for some keys only. The bundled store refuses the log's uploads first. */
+    public void setCapacity(long bytes, Predicate<String> keys) {
         capacityBytes = bytes;
+        isCapped = keys;
     }
 
     /** While it holds so much, it refuses every put, as an outside bucket with a quota does. */
@@ -291,7 +298,7 @@ public final class SimBucket {
 
         @Override
         public CompletableFuture<Done> put(String key, byte[] contents) {
-            return putWithin(Math.min(capacityBytes, quotaBytes), key, contents);
+            return putWithin(isCapped.test(key) ? Math.min(capacityBytes, quotaBytes) : quotaBytes, key, contents);
         }
 
         @Override
