@@ -344,6 +344,11 @@ public final class ShardLog {
         return new SegmentId(shard, epoch, segmentsOpened++);
     }
 
+    /** How many ids it has given out since the open segment's. Backends keep what is stored under those until the next link. */
+    public int spareIds() {
+        return segmentsOpened - 1 - segment().id().number();
+    }
+
     /** The link to commit, again and again, until {@link #observe} shows it or the epoch has passed. */
     public @Nullable Link proposal() {
         return state instanceof LogState.Rolling ? null : state.link();

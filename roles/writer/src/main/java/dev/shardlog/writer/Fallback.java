@@ -36,6 +36,9 @@ final class Fallback {
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
     private static final Duration LONGEST_PROBATION = Duration.ofSeconds(40);
 
+    /** A probe's segment is kept until its shard links, so only a few shards lend their ids. */
+    private static final int PROBING_SHARDS = 8;
+
     /** A usual wait of up to this part of the least limit is ordinary. */
     private static final int ORDINARY_DIVISOR = 3;
 
@@ -237,7 +240,7 @@ final class Fallback {
                     ? Probe.runDry(loop, backends.apply(backend), limit)
                     : failedFuture(Failure.retryable("too few of its servers answer"));
         }
-        SegmentId spare = logs.get(loop.random().nextInt(logs.size())).newSegmentId();
+        SegmentId spare = logs.get(loop.random().nextInt(Math.min(logs.size(), PROBING_SHARDS))).newSegmentId();
         // The spare segment dies if its shard links or moves meanwhile, which says nothing of the backend. The next try
         // has only the time that is left, or a shard that links often would keep a silent backend from failing a probe.
         long startNs = loop.nowNs();

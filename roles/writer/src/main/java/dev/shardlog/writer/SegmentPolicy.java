@@ -40,6 +40,9 @@ final class SegmentPolicy {
 
     private static final Duration ROLL_PUT_OFF = Duration.ofSeconds(30);
 
+    /** Probes of another backend can go on for days, and an idle shard would never roll. */
+    private static final int MOST_SPARE_IDS = 128;
+
     /** A round of all lead-ins together copies at most one part in this many of what may be unreleased. */
     private static final int LEAD_IN_PARTS = 6;
 
@@ -198,7 +201,7 @@ final class SegmentPolicy {
             owned.lead(null);
             if (!log.isBridging()
                     && !log.current().isBroken()
-                    && (log.current().lacksCopy() || isDueToRoll(log, log.lag()))
+                    && (log.current().lacksCopy() || isDueToRoll(log, log.lag()) || (log.spareIds() >= MOST_SPARE_IDS && isTrusted(present)))
                     && metadata.reachable()
                     && hasMetadataAnswered()
                     && pacer.admits()) {
