@@ -82,7 +82,9 @@ final class UploadIntake implements Uploader.Listener {
      * in a full store, where only a pack may make room.
      */
     boolean defersCompaction() {
-        return uploader.freeBytes() < 2 * marginBytes && catalog.runs() < maxRuns && !(uploader.isRefused() && isStalled());
+        return uploader.freeBytes() < 2 * marginBytes
+                && catalog.runs() < maxRuns
+                && !(uploader.isRefused() && isStalled());
     }
 
     void doubtStore() {

@@ -240,7 +240,8 @@ final class Fallback {
                     ? Probe.runDry(loop, backends.apply(backend), limit)
                     : failedFuture(Failure.retryable("too few of its servers answer"));
         }
-        SegmentId spare = logs.get(loop.random().nextInt(Math.min(logs.size(), PROBING_SHARDS))).newSegmentId();
+        SegmentId spare = logs.get(loop.random().nextInt(Math.min(logs.size(), PROBING_SHARDS)))
+                .newSegmentId();
         // The spare segment dies if its shard links or moves meanwhile, which says nothing of the backend. The next try
         // has only the time that is left, or a shard that links often would keep a silent backend from failing a probe.
         long startNs = loop.nowNs();

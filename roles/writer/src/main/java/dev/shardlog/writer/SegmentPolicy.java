@@ -201,7 +201,9 @@ final class SegmentPolicy {
             owned.lead(null);
             if (!log.isBridging()
                     && !log.current().isBroken()
-                    && (log.current().lacksCopy() || isDueToRoll(log, log.lag()) || (log.spareIds() >= MOST_SPARE_IDS && isTrusted(present)))
+                    && (log.current().lacksCopy()
+                            || isDueToRoll(log, log.lag())
+                            || (log.spareIds() >= MOST_SPARE_IDS && isTrusted(present)))
                     && metadata.reachable()
                     && hasMetadataAnswered()
                     && pacer.admits()) {

@@ -46,14 +46,17 @@ class FallbackTest {
         SimBucket.Speed usual = SimBucket.Speed.LOCAL;
         Wires.Rule outage = scene.world.wires().isolate("object-log-1");
         scene.call(0).await();
-        scene.cluster.bucket().setSpeed(new SimBucket.Speed(new SimBucket.Latency(400, 450), usual.get(), usual.list(), 1));
+        scene.cluster
+                .bucket()
+                .setSpeed(new SimBucket.Speed(new SimBucket.Latency(400, 450), usual.get(), usual.list(), 1));
         outage.lift();
         long puts = scene.cluster.bucket().count(SimBucket.Verb.PUT);
         scene.world.runFor(Duration.ofMinutes(6));
         assertThat(scene.open(0).backend()).isEqualTo(BROKERS);
         assertThat(scene.cluster.bucket().count(SimBucket.Verb.PUT) - puts).isGreaterThan(300);
         // About 30 bytes for each probe that might yet be linked.
-        assertThat(scene.cluster.state().values().values()).allSatisfy(value -> assertThat(value.bytes().length).isLessThan(5000));
+        assertThat(scene.cluster.state().values().values())
+                .allSatisfy(value -> assertThat(value.bytes().length).isLessThan(5000));
 
         scene.cluster.bucket().setSpeed(usual);
         assertThat(scene.verify()).isEqualTo(1);
