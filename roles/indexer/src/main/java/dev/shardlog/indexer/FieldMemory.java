@@ -195,7 +195,7 @@ final class FieldMemory {
         /** For its own, which no waiting would make narrower. If a larger heap wrote them, it leaves room for other partitions. */
         long admitOwn(long fields) {
             synchronized (comingFields) {
-                long free = segmentBytes - bytesInSegments();
+                long free = segmentBytes - heldBytes();
                 return hold(
                         fields * BYTES_IN_SEGMENT <= free + mergeBytes / 3
                                 ? fields

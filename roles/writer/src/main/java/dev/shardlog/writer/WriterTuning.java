@@ -46,6 +46,10 @@ public record WriterTuning(
         return Math.clamp(heapBytes - FIXED_HEAP_BYTES, heapBytes / 4, heapBytes / 2);
     }
 
+    public WriterTuning withCacheBytes(long bytes) {
+        return new WriterTuning(log, flushGap, unreleasedBytes, bytes, keys, tableBytes, segmentBytes, minSegmentAge);
+    }
+
     /** Under a heavy load and a short retention, most of what brokers hold is what waits for its segment to end. */
     Duration minSegmentAge(long bytes) {
         return bytes < LARGE_SEGMENT_BYTES ? minSegmentAge : minSegmentAge.dividedBy(2);

@@ -38,6 +38,9 @@ final class ToyCluster {
     private static final int SHARDS = 4;
     private static final IndexerTuning SMALL = new IndexerTuning(Duration.ofMillis(300), 4 << 20, 8 << 20, 2, 1 << 20);
 
+    /** The real node fills the same heap meanwhile, and its budgets know nothing of this cluster. */
+    private static final long CACHE_BYTES = 8 << 20;
+
     private final Loop loop;
     private final LocalNetwork network;
     private final MetadataClient metadata;
@@ -68,7 +71,7 @@ final class ToyCluster {
                 metadata,
                 join(WRITER, Role.WRITER),
                 backends,
-                WriterTuning.DEFAULT);
+                WriterTuning.DEFAULT.withCacheBytes(CACHE_BYTES));
         INDEXERS.forEach(name -> startIndexer(name, withLucene));
         this.gateway = Gateway.connect(loop, network, metadata, backends, WRITER, TOKEN, HeapPool.unlimited());
     }
