@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -25,6 +26,11 @@ final class Lag {
     private final LogSource log;
     private final List<Integer> shards;
     private final Map<Integer, Long> tails = new HashMap<>();
+
+    /** The latest word on each. A probe that lacks one tail goes on for as long, and the others grow old in it. */
+    private final Map<Integer, Long> latest = new HashMap<>();
+
+    private long askedAllNs;
     private long probedNs;
     private boolean probing = true;
     private boolean asking;
@@ -57,6 +63,7 @@ final class Lag {
         this.shards = shards;
         this.probedNs = loop.nowNs();
         this.updatedNs = probedNs;
+        this.askedAllNs = probedNs;
         this.fed = new long[shards.size()];
         this.fedAwakeNs = new long[shards.size()];
         Arrays.fill(fedAwakeNs, loop.awakeNs());
@@ -83,20 +90,26 @@ final class Lag {
             probe();
         }
         if (!asking && tails.size() < shards.size()) {
-            asking = true;
-            long forProbeNs = probedNs;
-            loop.when(
-                    log.tails(shards.stream()
-                            .filter(shard -> !tails.containsKey(shard))
-                            .toList()),
-                    found -> {
-                        asking = false;
-                        if (probedNs == forProbeNs) {
-                            tails.putAll(found);
-                        }
-                    },
-                    failure -> asking = false);
+            ask();
         }
+    }
+
+    private void ask() {
+        boolean all = loop.hasElapsed(probedNs, TOLERATED) && loop.hasElapsed(askedAllNs, PROBE_PERIOD);
+        askedAllNs = all ? loop.nowNs() : askedAllNs;
+        List<Integer> asked =
+                shards.stream().filter(shard -> all || !tails.containsKey(shard)).toList();
+        long forProbeNs = probedNs;
+        Consumer<Map<Integer, Long>> hear = found -> {
+            asking = false;
+            if (probedNs == forProbeNs) {
+                asked.forEach(latest::remove);
+                latest.putAll(found);
+                found.forEach(tails::putIfAbsent);
+            }
+        };
+        asking = true;
+        loop.when(log.tails(asked), hear, failure -> hear.accept(Map.of()));
     }
 
     /**
@@ -107,7 +120,7 @@ final class Lag {
      */
     void watch(long[] applied, IntPredicate awaitsLog, IntPredicate takesWrites) {
         for (int slot = 0; slot < applied.length; slot++) {
-            Long tail = tails.get(shards.get(slot));
+            Long tail = latest.get(shards.get(slot));
             boolean expects =
                     tail == null ? takesWrites.test(shards.get(slot)) : applied[slot] < tail && awaitsLog.test(slot);
             if (!expects || applied[slot] > fed[slot]) {
@@ -130,6 +143,7 @@ final class Lag {
         probing = true;
         probedNs = loop.nowNs();
         tails.clear();
+        latest.clear();
     }
 
     /** Whether the node has been paused for long, and some write that was acknowledged meanwhile may not be searchable yet. */

@@ -29,7 +29,7 @@ class LagTest implements LogSource {
 
     @Override
     public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
-        return completedFuture(confirmed ? Map.of(0, tail) : Map.of());
+        return completedFuture(confirmed && shards.contains(0) ? Map.of(0, tail) : Map.of());
     }
 
     private void step(int writesPerMilli) {
@@ -111,6 +111,21 @@ class LagTest implements LogSource {
             step(1000);
         }
         assertThat(lag.isCutOff()).isFalse();
+    }
+
+    @ParameterizedTest(name = "tails: {0}, records: {1}")
+    @CsvSource({"false, false, true", "true, false, true", "true, true, false"})
+    void aCutIsNoticedWhileAnotherShardHasNoWriter(boolean tails, boolean records, boolean cutOff) {
+        Lag two = new Lag(world.start("other"), this, List.of(0, 1));
+        for (int steps = 0; steps < 350; steps++) {
+            boolean cut = steps >= 200;
+            assertThat(two.isCutOff() && !cut).isFalse();
+            confirmed = tails || !cut;
+            step(records || !cut ? 1000 : 0);
+            two.watch(new long[] {searchable, 0}, slot -> true, shard -> shard == 0);
+            two.update(new long[] {searchable, 0});
+        }
+        assertThat(two.isCutOff()).isEqualTo(cutOff);
     }
 
     @Test

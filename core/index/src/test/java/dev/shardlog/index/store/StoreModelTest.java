@@ -85,7 +85,9 @@ class StoreModelTest {
             case 9 -> restart(which);
             case 10, 11, 12 -> {
                 copy.store.deleteUnusedFiles();
-                copy.bringBack();
+                if (cramped) {
+                    copy.bringBack();
+                }
             }
             default -> copy.store.deleteUnusedFiles();
         }
@@ -138,6 +140,9 @@ class StoreModelTest {
     }
 
     private void check(Copy copy) throws IOException {
+        if (!cramped) {
+            assertThat(copy.store.setAside()).as("with ample room").isEmpty();
+        }
         Map<String, Long> shown = ViewCheck.of(history, copy).run();
         shown.forEach((key, seqNo) -> assertThat(seqNo)
                 .as("%s does not go back", key)
@@ -166,7 +171,7 @@ class StoreModelTest {
     private void checkAtRest(Copy copy) throws Exception {
         copy.apply(Integer.MAX_VALUE);
         copy.settle();
-        while (!copy.store.setAside().isEmpty()) {
+        while (cramped && !copy.store.setAside().isEmpty()) {
             copy.bringBack();
             copy.settle();
         }
