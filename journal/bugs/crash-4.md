@@ -54,9 +54,13 @@ The tester's guess, that a peer's segments took a merge's room, was not in that 
 | Merged segments that are still held | They count. A full node stops offering them, and the last checkpoint no longer keeps them on the heap |
 | Mappings, and the idle node | They come off the budget |
 | Its own files, after a restart with a smaller heap | Fields are counted before a segment is opened. The widest stay closed, and their documents are set aside (`ClosedSegment`) |
+| The warm-up | Its writer's cache took 64 MB while the real partitions opened, which a second dump showed. It has 8 |
+| Decoded pages of the log | A tester saw 161,000 records on the heap during a join, one page for each shard. `Applier` keeps one page, or 8,192 records |
 
-**Tests.** In `FieldMemoryTest`, by counted bytes: `theMergesOfAllPartitionsShareTheRoomThatIsKeptForOne`, `aFollowerLeavesASegmentThatDoesNotFitWithItsLeader`, `aDocumentThatIsTooWideForTheHeapIsSetAside` and
+**Tests.** `WarmUpTest.itHoldsLittleOfTheHeap`, and `RoundsTest.shardsThatEndRoundsEarlyDoNotAllKeepTheirDecodedPages`. In `FieldMemoryTest`, by counted bytes: `theMergesOfAllPartitionsShareTheRoomThatIsKeptForOne`, `aFollowerLeavesASegmentThatDoesNotFitWithItsLeader`, `aDocumentThatIsTooWideForTheHeapIsSetAside` and
 `aRestartWithASmallerHeapSetsAsideWhatNoLongerFits`. Six more seeds of `StoreModelTest` restart with room for only some fields. The mappings' share and the checkpoint's hold have no test.
+
+**On real processes.** Both indexers lived under that load with ZGC. One with 240,000 fields went from 2 GB to 256 MB, answered gets and a narrow index, and had every index back at 2 GB.
 
 **Cost.** Under that load 256 MB hold 63,000 fields where they held 84,000. Large heaps lose a few percent. Near the limit merges wait for each other. Speed was not measured.
 

@@ -1,6 +1,6 @@
 # hang-14: too many fields stopped a partition's indexing
 
-**Fixed for the fields.** The disks and the brokers' load in a long backlog have no test, and were not run again.
+**Fixed.** The backlog was run again only at a small size.
 
 **Found by** the tester of records, a model, in `journal/field-memory.md` and `journal/search-tier-under-load.md`.
 
@@ -19,5 +19,17 @@ unless its whole mapping is narrow, half is for such indexes alone, and indexes 
 **Tests.** `FieldMemoryTest.deletingTheIndexesWhoseFieldsDoNotFitLetsTheOthersGoOn` and `otherIndexesGoOnAndTheWideOneReturnsOnceThereIsRoom`.
 
 **Cost.** Searches of an index that does not fit get 503, where they got ever older answers. Segments may have the new field `_set_aside`. Speed was not measured.
+
+**The backlog.** [The mend for the disks](../partition-store.md#the-disk-in-a-backlog) was rerun on real processes: three copies of 44 MiB in one zone, with 512 MB of heap each, on four cores. One run each:
+
+| Paused while every document was rewritten | Log to replay | Replay | Largest disk | Writes' median and p99, calm | In the backlog |
+|---|---|---|---|---|---|
+| All, 6 times | 0.3 GB | 29 s | 202 MiB | 12 and 61 ms | 8 and 25 ms |
+| Two, 12 times | 0.5 GB | 37 s | 247 MiB | 12 and 45 ms | 8 and 32 ms |
+| All, 24 times | 1.1 GB | 118 s | 288 MiB | 13 and 52 ms | 10 and 47 ms |
+
+That is up to 6.5 times the live bytes, and more than the fixer expected. In the simulator the excess is the fresh segments that stay on offer for 15 s, and it stops growing after that time. The manual now lists it; the real disks were not examined.
+`BacklogTest` holds three whole copies to three times their live bytes while indexing is slow. It also passes without the reclaiming merges, which `DiskUseTest` covers.
+Three copies do not load the brokers. Thirty did, and each lagging copy still reads the log for itself.
 
 **Left.** An indexer with too many fields could still run out of heap; [crash-4](crash-4.md) has that.

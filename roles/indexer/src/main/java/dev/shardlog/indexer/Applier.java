@@ -45,6 +45,9 @@ final class Applier {
      */
     static final long ROUND_BYTES = 4 << 20;
 
+    /** Decoded records take several times the bytes of their slices, in no budget. One slice is kept whatever its size. */
+    private static final int MOST_KEPT_RECORDS = 8192;
+
     /** Records for the shard at {@code slot} of the partition, to apply below {@code stopAt}. */
     record Work(int slot, LogSource.Slice slice, long stopAt) {}
 
@@ -79,6 +82,7 @@ final class Applier {
             int failed,
             String lastFailure) {}
 
+    /** @param records empty if there was no room to keep them */
     private record Decoded(LogSource.Slice slice, List<LogRecord> records) {}
 
     private final Partition partition;
@@ -161,7 +165,7 @@ final class Applier {
             Decoded known = unfinished.remove(work.slot());
             List<LogRecord> records;
             try {
-                records = known != null && known.slice().equals(work.slice())
+                records = known != null && !known.records().isEmpty() && known.slice().equals(work.slice())
                         ? known.records()
                         : work.slice().records().get();
             } catch (Failure damaged) {
@@ -171,7 +175,8 @@ final class Applier {
             }
             failed += apply(effects.of(notes.get(work.slot())), work, records, proposes, run.outcomes());
             if (isSpent() && positions[work.slot()] < work.slice().next()) {
-                unfinished.put(work.slot(), new Decoded(work.slice(), records));
+                boolean keeps = keptRecords() == 0 || keptRecords() + records.size() <= MOST_KEPT_RECORDS;
+                unfinished.put(work.slot(), new Decoded(work.slice(), keeps ? records : List.of()));
             }
             if (!run.outcomes().isEmpty()) {
                 notes.get(work.slot()).noteEpoch(work.slice().epoch(), run.from());
@@ -182,6 +187,13 @@ final class Applier {
         Standing standing = show(1 + writes / WRITES_PER_SLICE);
         return new Progress(
                 positions.clone(), standing, waiting, effects.proposal(), unreadable, runs, failed, lastFailure);
+    }
+
+    /** How many it holds between rounds. */
+    int keptRecords() {
+        return unfinished.values().stream()
+                .mapToInt(kept -> kept.records().size())
+                .sum();
     }
 
     /** Has the next rounds stop at so much pending text, though the store has room for more. */

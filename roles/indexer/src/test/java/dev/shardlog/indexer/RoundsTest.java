@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.index.store.IndexStore;
@@ -14,7 +15,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteBuffersDirectory;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,5 +54,35 @@ class RoundsTest {
 
         assertThat(store.documents().find("shop", "a").version()).isEqualTo(1 + CHANGES);
         assertThat(decodings).hasValue(1);
+    }
+
+    @Test
+    void shardsThatEndRoundsEarlyDoNotAllKeepTheirDecodedPages() throws IOException {
+        Rig rig = new Rig(1, 4, 1, 1, 1).startAll();
+        rig.create("shop", "{\"manual\":{\"type\":\"text\"},\"note\":{\"type\":\"text\"}}");
+        Partition partition = rig.state.layout().partitions().getFirst();
+        Applier applier = new Applier(
+                partition,
+                Stores.open(rig, new ByteBuffersDirectory(), StoreOptions.MOST_DOCUMENTS, partition.shards()),
+                new Mappings());
+        List<Applier.Work> works = new ArrayList<>();
+        for (int shard : partition.shards()) {
+            String id = IntStream.iterate(0, n -> n + 1)
+                    .mapToObj(n -> "id-" + n)
+                    .filter(each -> Write.shardOf("shop", each, 4) == shard)
+                    .findFirst()
+                    .orElseThrow();
+            Write first = Write.upsert("shop", id, "{\"manual\":\"" + "boil ".repeat(20_000) + "\"}");
+            List<LogRecord> page = IntStream.range(0, 10_000)
+                    .mapToObj(n -> new LogRecord(n, 0, n == 0 ? first : Write.set("shop", id, "{\"note\":\"" + n + "\"}")))
+                    .toList();
+            works.add(new Applier.Work(shard, new LogSource.Slice(page.size(), () -> page), Long.MAX_VALUE));
+        }
+
+        for (int round = 0; round < 8; round++) {
+            applier.apply(rig.state, works, false);
+            assertThat(applier.keptRecords()).isEqualTo(10_000);
+        }
+        assertThat(partition.shards()).allMatch(shard -> applier.position(shard) > 1);
     }
 }

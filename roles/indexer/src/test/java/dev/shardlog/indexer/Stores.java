@@ -35,17 +35,21 @@ final class Stores {
     private Stores() {}
 
     static IndexStore open(Rig rig, Directory disk, long mostDocuments) throws IOException {
+        return open(rig, disk, mostDocuments, List.of(0));
+    }
+
+    static IndexStore open(Rig rig, Directory disk, long mostDocuments, List<Integer> shards) throws IOException {
         CheckedFolder folder = new CheckedFolder(disk, new PageCache(1 << 20));
         String cluster = rig.state.settings().id();
         if (IndexStore.exists(folder)) {
-            IndexStore.verify(folder, cluster, List.of(0));
+            IndexStore.verify(folder, cluster, shards);
         }
         Mappings mappings = new Mappings();
         return IndexStore.open(
                 folder,
                 new StoreOptions(
                         cluster,
-                        List.of(0),
+                        shards,
                         scope -> mappings.find(rig.state, scope),
                         List.of(disk.listAll()).hashCode(),
                         1 << 20,
