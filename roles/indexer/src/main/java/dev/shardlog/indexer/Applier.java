@@ -165,7 +165,9 @@ final class Applier {
             Decoded known = unfinished.remove(work.slot());
             List<LogRecord> records;
             try {
-                records = known != null && !known.records().isEmpty() && known.slice().equals(work.slice())
+                records = known != null
+                                && !known.records().isEmpty()
+                                && known.slice().equals(work.slice())
                         ? known.records()
                         : work.slice().records().get();
             } catch (Failure damaged) {

@@ -97,8 +97,9 @@ final class Lag {
     private void ask() {
         boolean all = loop.hasElapsed(probedNs, TOLERATED) && loop.hasElapsed(askedAllNs, PROBE_PERIOD);
         askedAllNs = all ? loop.nowNs() : askedAllNs;
-        List<Integer> asked =
-                shards.stream().filter(shard -> all || !tails.containsKey(shard)).toList();
+        List<Integer> asked = shards.stream()
+                .filter(shard -> all || !tails.containsKey(shard))
+                .toList();
         long forProbeNs = probedNs;
         Consumer<Map<Integer, Long>> hear = found -> {
             asking = false;

@@ -74,7 +74,8 @@ class RoundsTest {
                     .orElseThrow();
             Write first = Write.upsert("shop", id, "{\"manual\":\"" + "boil ".repeat(20_000) + "\"}");
             List<LogRecord> page = IntStream.range(0, 10_000)
-                    .mapToObj(n -> new LogRecord(n, 0, n == 0 ? first : Write.set("shop", id, "{\"note\":\"" + n + "\"}")))
+                    .mapToObj(n ->
+                            new LogRecord(n, 0, n == 0 ? first : Write.set("shop", id, "{\"note\":\"" + n + "\"}")))
                     .toList();
             works.add(new Applier.Work(shard, new LogSource.Slice(page.size(), () -> page), Long.MAX_VALUE));
         }
