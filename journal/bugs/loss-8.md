@@ -35,3 +35,6 @@ run in which the write was never sent, so no takeover can tell. Only refusing wr
 `LostTailTest.noPositionIsGivenAgainWhenEveryWitnessIsGone` shows it.
 
 After such a loss, an outside reader's position names no epoch, so it cannot tell. If the log is cleaned up and the only snapshot has the lost write, the partition waits.
+
+A peer's files and a split's parents are checked only once they are open, and a copy that finds such a write there starts over. By reading, that ends: a peer is itself rebuilt when it hears of the link, and lends nothing while it is judged down.
+A parent's snapshot is replaced when a replica has found it so, or when the shard has grown past it. Until then the change of layout waits, and the old partitions serve. Neither was run.
