@@ -219,11 +219,23 @@ final class ProducerTable {
         return histories.get(producer) != null;
     }
 
+    private @Nullable Receipt lastReceipt(ProducerId producer, Now now) {
+        Receipts history = histories.get(producer);
+        return producer.isKey() ? keys.find(producer, now) : history == null ? null : history.last();
+    }
+
+    /** Whether this entry's key, or its sequence, is taken by one that is not released. */
+    boolean hasPendingRival(Entry entry, long released, Now now) {
+        Receipt last = lastReceipt(entry.producer(), now);
+        return last != null
+                && last.position >= released
+                && (entry.producer().isKey() || last.sequence == entry.sequence());
+    }
+
     /** A producer's last entry in this shard, or null until that is released. */
     @Nullable
     Last lastEntry(int shard, ProducerId producer, long released, Now now) {
-        Receipts history = histories.get(producer);
-        Receipt last = producer.isKey() ? keys.find(producer, now) : history == null ? null : history.last();
+        Receipt last = lastReceipt(producer, now);
         if (last != null) {
             return last.position < released ? new Last(shard, last.sequence, last.checksum, false) : null;
         }

@@ -154,10 +154,14 @@ public final class ShardLog {
     /**
      * By later aliases, a numbered request may have brought other content under the same sequence, so its sender has to look
      * again. A pipeline's conflict can only be an entry whose receipt is gone, and {@code STALE} would deny that it is logged.
+     * An entry that is not released proves no conflict: a later owner may have logged this one in its place.
      */
-    private static Verdict conflict(Entry entry, @Nullable Verdict refusal) {
-        return entry.window() == 0 && (refusal == Verdict.STALE || refusal == Verdict.OVERLOADED)
-                ? refusal
+    private Verdict conflict(Entry entry, @Nullable Verdict refusal) {
+        if (entry.window() == 0 && (refusal == Verdict.STALE || refusal == Verdict.OVERLOADED)) {
+            return refusal;
+        }
+        return entry.window() == 0 && producers.hasPendingRival(entry, tail(), clock.now())
+                ? Verdict.OUT_OF_ORDER
                 : Verdict.CONFLICT;
     }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.protocol.Append.Verdict;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.reader.Page;
 import dev.shardlog.runtime.Failure;
@@ -46,6 +48,24 @@ class StaleAnswersTest {
         cut.lift();
         scene.runMillis(5000);
         assertThat(read(scene, reader, position).next()).isEqualTo(position + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norThatARequestConflictsWithOneThatItNeverReleased(boolean isKey) {
+        Scene scene = new Scene(1, "brokers");
+        scene.runMillis(6000);
+        String old = scene.owner(0);
+        ProducerId producer = isKey ? ProducerId.claiming(7) : ProducerId.issue(scene.app);
+        Partition.of(List.of(old), scene.cluster.names(), true).impose(scene.cluster);
+        Scene.Call unlogged = scene.new Call(producer, 1, 0);
+        var _ = unlogged.sendTo(old);
+        scene.awaitTakeover(0, old);
+        Scene.Call logged = scene.new Call(producer, 1, 0);
+        logged.await();
+
+        assertThat(scene.world.await(logged.sendTo(old)).verdict(0)).isEqualTo(Verdict.OUT_OF_ORDER);
+        assertThat(scene.world.await(unlogged.sendTo(scene.owner(0))).verdict(0)).isEqualTo(Verdict.CONFLICT);
     }
 
     @Test
