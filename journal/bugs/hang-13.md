@@ -2,27 +2,44 @@
 
 **Open in part.** Found by the tester (a model) that read the project's own records: [waits under faults](../waits-under-faults.md) and [a reading of failover](../readings/failover.md).
 
-| Fault | Longest wait seen | Cause |
+| Fault | Longest wait seen | Cause and fix |
 |---|---|---|
-| A zone is cut off | 5.5 s | Unknown. In 24 simulated cuts, before and during switches and with the leader inside, no write waited over 0.76 s |
-| Appends are lost while knocks pass | 4 s | The shard moves only after 3 s without a release |
-| A cold node's `_append` | 2.85 s | Not traced |
+| A zone is cut off | 5.5 s | **One cause is fixed.** Many silent nodes look like load, and then get 2.5 s. A lost zone was left out of that count only if every node in it was silent, and in that run the store still reached all. Three quarters now do. The simulator showed 2.6 s with one node heard; the rest of the 5.5 s is not explained |
+| Appends are lost while knocks pass | 4 s | **Fixed,** but for one case. See below |
+| A cold node's `_append` | 2.85 s | Seen once, at a load of 70 to 90 on 32 cores, from a process that sent nothing at all for 1.6 s. No cause in the code is known, and no new attempt was made |
 | A writer freezes within 5 s of joining | 2.5 s | **Fixed.** `FailureDetector` gave every new node that long. A writer that owns shards now gets 0.7 s, if another has settled |
 | Only the metadata members can call a writer | 3 s | **Fixed.** Its witnesses waited 2.5 s, in case it was only paused. They now wait 0.8 s (with 1.2 s, a write took 2.25 s on busy cores), and the leader leaves out a writer that it saw stall |
-| A writer is cut off from both backends | 1.1 s | Unknown |
+| A writer is cut off from both backends, in a switch to objects | 1.3 s | The verdict takes about 550 ms, and the heir then began on the cold store. It now begins on the brokers, and moves after a lead-in. In 16 simulated cuts the longest wait fell from 506–686 ms to 448–563 |
+
+An earlier trial of that last change was dropped after two runs on a busy machine. On four busy cores it still takes 1.2 to 1.4 s; the run that was traced lost the time in the commit, the seal and the reads alike.
+
+| Real processes on idle cores | Longest wait, ms | Limit |
+|---|---|---|
+| `worst-day.json`, the cut-off writer, before | 1,137 and 1,310 | 1,000 |
+| The same after, in one run that passed every check | 775 | 1,000 |
+| One node of each role is cut off in mid-switch at 30,000 writes a second, twice, after | 762 and 798 | 2,000 |
+| A frozen writer, seals held for 3 s, a lagging consumer and no coordinator, at 50,000 writes a second, before | 3,973 | 5,000 |
+
+On busy cores the zone's cut has cost up to 2.8 s, and once 12 s, during which reads of the metadata timed out. That run was not traced.
 
 A slow store is also left and rejoined again and again. One cause is mended: early second copies used up the credit, and left none for a batch that was really late (`Hedging.spend`).
-`StallTest.aSwitchToAStoreThatIsSlowFromItsFirstWriteDoesNotBounce` bounced in 7 of 60 seeds before and in none after; real stores were not tried. Slow metadata members passed the lead round: [hang-26](hang-26.md).
+`StallTest.aSwitchToAStoreThatIsSlowFromItsFirstWriteDoesNotBounce` bounced in 7 of 60 seeds before and in none after; real stores were not tried. Slow metadata members pass the lead round.
 
-Two runs on four cores of a machine with a load of about 100 kept every promise about the data, and their switches converged, but **they failed their limits on waits**. Even without a fault the median wait was over 200 ms, so they
-show neither that the waits hold nor that they do not, and no cause was traced.
+## Lost appends
 
-| Run | Longest wait | Attempts for each write |
-|---|---|---|
-| The brief's three failures together, at 5,000 writes a second, with a stalled consumer for the indexer | 7.2 s | 1.17 |
-| `worst-day.json`, at a tenth of its rate and with two indexers | 0.9 to 7.9 s for its six events; five failed | 1.07 |
+The shard moved after 3 s without a release, and only to an heir whose figures showed writes. Those are up to 2 s old, so a shorter limit would have moved shards onto a backend that had just died; and an idle heir never qualified.
 
-**Tests.** In `AvailabilityTest`, `aWriterThatFreezesJustAfterJoiningLosesItsShardsWithinASecond` and `aWriterThatOnlyTheMetadataCanCallLosesItsShards` show the fixes.
-`aWriterWhoseAppendsAloneAreLostLosesItsShardsInTime` is expected to fail. No fix was tried for it: a shorter limit would also move the shards of a writer that only has a long queue.
+- A writer reports a shard after 1.1 s if its backend confirms nothing at all. A queue still gets 3 s.
+- The leader has the heir try an append (`AppendTries`). A slow one counts only after a long wait, and none within 5 s of a failure, so that neither a brownout nor the end of an outage moves shards.
+- The writer that lost its shards used to pass its probes by knocks alone, and got shards back whose takeovers then hung. It now probes with an append to a dead segment, and is unfit until one is answered. A takeover that hangs so moves too.
+
+**Wrong guess.** That the simulator's zone cuts were easier because clients and the bucket were cut off too. With both connected and the leader inside, no write of 72 cuts waited over 0.81 s.
+
+**Tests.** In `AvailabilityTest`, `aWriterThatFreezesJustAfterJoiningLosesItsShardsWithinASecond`, `aWriterThatOnlyTheMetadataCanCallLosesItsShards`, `aWriterWhoseAppendsAloneAreLostLosesItsShardsInTime` and those after it.
+In `StallTest`, `aZoneThatLeavesButForOneNodeCostsNoMore` and `itsHeirsBeginOnTheBrokersWhileTheStoreIsCold`.
 
 **Cost.** A restarted writer that stalls for 0.7 s while it warms up loses its shards, and gets them back after its probation. Of writers that all start together, each still gets 2.5 s.
+Health turns red after 1.1 s without a confirmation, not 3. A shard that is taken over in a switch to objects arrives up to 0.8 s later. Load that starves three quarters of one zone moves its shards sooner.
+
+**Left.** If appends are lost, only objects may be used, and no other writer owns a shard, the shard stays. An heir with no segment to spare cannot show that the bucket takes writes.
+`andToAnHeirWithNoShardWhenOnlyObjectsMayBeUsed` is expected to fail.

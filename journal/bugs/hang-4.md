@@ -11,6 +11,8 @@
 **Fix.** A shard that is due to roll, on a full backend and with nowhere else to go, stores a segment of nothing but its checkpoint in the space that the backend keeps back (`Backend.storeInReserve`). Only then does it cut to it
 (`ReserveCuts`), so a backend that is dead and not full changes nothing. Writes that wait stay in the writer. A takeover no longer waits for a home when the brokers are only full. Fences and labels may use the reserve too, since a restarted service needs both first.
 
+A tester's reading found that a shard which had fallen back from full brokers to a dead bucket tried only the bucket's reserve. It now tries that of its newest checkpoint's backend too (`soItDoesAfterAFallbackToADeadBucket`).
+
 **Options not taken.** Trimming without a checkpoint needs no space, but a writer that died just then would lose its producers. Refusing writes earlier, in the writer, does not help a disk that something else has filled.
 
 **Wrong guess.** Writers first knew a full broker by a label on its refusal. The simulator passes labels, and the real network does not, so only the case on real processes failed.

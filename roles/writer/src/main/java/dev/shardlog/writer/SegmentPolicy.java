@@ -106,6 +106,15 @@ final class SegmentPolicy {
         return isQuicker ? placeOn(last.name(), shard) : Optional.empty();
     }
 
+    /** A shard may have fallen back from the full backend to a dead one, or the other way round. So its tries are spread over both. */
+    private Optional<Destination> reserveFor(Shard shard, String present) {
+        String last = shard.backend();
+        boolean triesLast = !last.equals(present)
+                && !metadata.state().backend(last).excluded()
+                && loop.random().nextBoolean();
+        return reserveOf(triesLast ? last : present, shard);
+    }
+
     private Optional<Destination> reserveOf(String backend, Shard shard) {
         return backends.apply(backend)
                 .placeIfFull(shard.number())
@@ -178,7 +187,7 @@ final class SegmentPolicy {
                         .isEmpty()
                 && metadata.reachable()
                 && ReserveCuts.isDue(log, shard.chain(), isDueToRoll(log, Duration.ZERO))) {
-            reserveOf(present, shard).ifPresent(at -> reserveCuts.start(log, at));
+            reserveFor(shard, present).ifPresent(at -> reserveCuts.start(log, at));
         }
         // A shard whose own checkpoint is stuck may be what fills the room, and only its cut can free that.
         if (wanted.isEmpty()

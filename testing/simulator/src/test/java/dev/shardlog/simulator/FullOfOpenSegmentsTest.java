@@ -79,6 +79,25 @@ class FullOfOpenSegmentsTest {
                 .isZero();
     }
 
+    @Test
+    void soItDoesAfterAFallbackToADeadBucket() {
+        Scene scene = onlyOn(BROKERS, SHARDS, 1, 0);
+        writeToEachShard(scene);
+        scene.cluster.bucket().refuse(call -> true);
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(OBJECTS, false)));
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).disk().setCapacity(2 << 20));
+        scene.runMillis(2000);
+        scene.clients.allShards().forEach(shard -> {
+            var _ = scene.call(shard).attempt(Duration.ofSeconds(1));
+        });
+        scene.until("a fallback", () -> scene.open(0).backend().equals(OBJECTS));
+
+        assertAShorterRetentionFreesAll(scene);
+        scene.call(0).await();
+    }
+
     private static Scene atItsQuotaBut(int bytes) {
         Scene scene = onlyOn(OBJECTS, 8, 1, 0);
         writeToEachShard(scene);
