@@ -32,6 +32,7 @@ The shard moved after 3 s without a release, and only to an heir whose figures s
 - A writer reports a shard after 1.1 s if its backend confirms nothing at all. A queue still gets 3 s.
 - The leader has the heir try an append (`AppendTries`). A slow one counts only after a long wait, and none within 5 s of a failure, so that neither a brownout nor the end of an outage moves shards.
 - The writer that lost its shards used to pass its probes by knocks alone, and got shards back whose takeovers then hung. It now probes with an append to a dead segment, and is unfit until one is answered. A takeover that hangs so moves too.
+  A new tester found writers unfit that worked, on a target that was excluded as a fallback (`writersStayFitOnABackendThatIsExcludedAsAFallback`).
 
 **Wrong guess.** That the simulator's zone cuts were easier because clients and the bucket were cut off too. With both connected and the leader inside, no write of 72 cuts waited over 0.81 s.
 

@@ -19,6 +19,9 @@ The files of earlier releases are unchanged, and two new ones lie beside them. W
 
 **Found on the way.** A log of one receipt passed the checksum of a list, so a swap of their names stopped the broker. Seed 122 of `BrokerChaosTest` showed it; the log's checksum is now inverted.
 
+A new tester found that a broker whose folder was emptied under it made the logs again, and then passed for one with a used disk, so a position was given again. Only the lists now count as that sign
+(`aFolderThatIsEmptiedUnderItsBrokerIsNotTakenForASoundOne`).
+
 **Tests.** `BrokerDamageTest.soItDoesWhenTheBlockWasConfirmedJustBeforeAPowerLoss` tries five kinds of damage, and `aWriteThatAPowerLossInterruptsBesideOneLostDiskHoldsNoTakeover` guards the other side.
 `LostBrokerTailTest.noPositionIsGivenAgainWhenNobodyHasSeenIt` is the first case, and `anIndexerIsAWitness` has an old disk.
 

@@ -211,6 +211,19 @@ class BrokerDamageTest {
         scene.assertReadable(writer, 5);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2500, 20_000})
+    void aFolderThatIsEmptiedUnderItsBrokerIsNotTakenForASoundOne(int millisUntilItDies) {
+        writtenWithoutC();
+        scene.runMillis(3000);
+        scene.brokers.node("B").kill();
+        scene.brokers.disk("A").list().forEach(scene.brokers.disk("A")::loseFile);
+        scene.runMillis(millisUntilItDies);
+        restartWithEmptyDisk("B");
+
+        assertTakeoverWaitsFor("a sound copy of offset 0");
+    }
+
     @Test
     void aNewDiskIsNotTakenForAnEmptiedOneOnceItsBrokerHasBeenReady() {
         scene.runMillis(20);
@@ -331,6 +344,17 @@ class BrokerDamageTest {
         files("B", ".blocks").forEach(scene.brokers.disk("B")::loseFile);
         restartWithEmptyDisk("C");
         assertAllHold(writer, 30);
+    }
+
+    @Test
+    void aFlippedBitInALogOfReceiptsCostsOnlyOne() {
+        TestAppender writer = scene.written(200);
+        scene.brokers.names().forEach(name -> scene.brokers.node(name).kill());
+        files("A", "receipts-log").forEach(log -> scene.brokers.disk("A").flipBit(log, 5));
+        scene.damage("A", block(writer, 199));
+        scene.brokers.losePowerAndRestart("A");
+
+        assertThat(scene.holding("A", SEGMENT).damaged()).isEqualTo(Ranges.of(199, 200));
     }
 
     @Test

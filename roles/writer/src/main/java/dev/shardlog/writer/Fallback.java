@@ -116,11 +116,15 @@ final class Fallback {
         return health.suspicions();
     }
 
-    /** Whether the last probe of every backend that shards may use has failed. */
+    /** Whether the last probe of every backend that shards may fall back to, or are bound for, has failed. */
     boolean hasNowhereToWrite() {
-        return metadata.state().backends().values().stream()
-                        .allMatch(spec -> spec.excluded() || standingOf(spec.name()) == Standing.SUSPECT)
-                && !suspects().isEmpty();
+        ClusterState state = metadata.state();
+        return !suspects().isEmpty()
+                && state.backends().values().stream()
+                        .filter(spec -> standingOf(spec.name()) != Standing.SUSPECT)
+                        .noneMatch(spec -> !spec.excluded()
+                                || state.shards().stream()
+                                        .anyMatch(shard -> shard.target().equals(spec.name())));
     }
 
     /** A writer that loses a shard so stays unfit until it has passed a probe. */

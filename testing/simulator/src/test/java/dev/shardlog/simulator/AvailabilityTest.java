@@ -161,6 +161,20 @@ final class AvailabilityTest {
     }
 
     @Test
+    void writersStayFitOnABackendThatIsExcludedAsAFallback() {
+        Scene scene = withTwoWriters(4, OBJECTS);
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
+        scene.cluster.node("object-log-1").kill();
+        new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(200));
+        scene.runMillis(3000);
+        scene.switchTo(BROKERS);
+        String added = scene.cluster.add(Role.WRITER);
+        scene.runMillis(10_000);
+
+        assertThat(scene.cluster.state().shards()).anyMatch(shard -> shard.owner().equals(added));
+    }
+
+    @Test
     void aTakeoverLeavesSuchAWriterToo() {
         Scene scene = withTwoWriters(2, BROKERS);
         String owner = scene.owner(0);

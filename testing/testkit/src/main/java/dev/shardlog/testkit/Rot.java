@@ -115,7 +115,7 @@ public final class Rot {
     /** Without that file the disk would be an empty one, and only the unreliable broker's is ever lost. */
     private static boolean isAllThatIsOn(SimDisk disk, String file) {
         return disk.list().stream()
-                .filter(other -> !other.equals(file))
+                .filter(other -> !other.equals(file) && !other.startsWith("receipts-log"))
                 .allMatch(other -> other.contains(".blocks")
                         && blocksIn(other, disk.peek(other), 0, Integer.MAX_VALUE)
                                 .isEmpty());

@@ -218,7 +218,9 @@ public final class ReceiptFiles {
     /** Gives what each sound file says. Files that are all damaged still say that the disk is not an empty one. */
     private List<Contents> load() throws IOException {
         List<Contents> found = new ArrayList<>();
-        for (String name : namesOn(disk).stream().filter(NAMES::contains).toList()) {
+        // The logs do not count, since a broker whose folder is emptied under it makes them again, with nothing in them.
+        List<String> lists = namesOn(disk).stream().filter(NAMES::contains).toList();
+        for (String name : lists) {
             try (Disk.File file = disk.open(name)) {
                 byte[] bytes = soundBytes(file);
                 if (bytes != null) {
@@ -230,7 +232,7 @@ public final class ReceiptFiles {
                 }
             }
         }
-        return found.isEmpty() && !namesOn(disk).isEmpty() ? List.of(Contents.NOTHING) : found;
+        return found.isEmpty() && !lists.isEmpty() ? List.of(Contents.NOTHING) : found;
     }
 
     /** Returns null unless the file is a sound receipt. */

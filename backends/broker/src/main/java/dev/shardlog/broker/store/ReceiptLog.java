@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * The receipts that are newer than the lists of {@link ReceiptFiles}: one for each block, synced after the block and before
@@ -184,9 +185,11 @@ final class ReceiptLog {
         return found;
     }
 
-    /** Whether a file begins with a sound receipt, which a data file never does. */
+    /** Whether a file has a sound receipt in its first sector, which a data file never has. */
     static boolean isIn(Disk.File file) throws IOException {
-        byte[] first = new byte[RECEIPT_BYTES];
-        return file.salvage(0, ByteBuffer.wrap(first)) && Bytes.getInt(first, 0) == checkOf(first, 0);
+        byte[] first = new byte[Disk.SECTOR_BYTES];
+        return file.salvage(0, ByteBuffer.wrap(first))
+                && IntStream.iterate(0, at -> at < first.length, at -> at + RECEIPT_BYTES)
+                        .anyMatch(at -> Bytes.getInt(first, at) == checkOf(first, at));
     }
 }
