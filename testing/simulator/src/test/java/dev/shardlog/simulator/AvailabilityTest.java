@@ -171,7 +171,8 @@ final class AvailabilityTest {
         String added = scene.cluster.add(Role.WRITER);
         scene.runMillis(10_000);
 
-        assertThat(scene.cluster.state().shards()).anyMatch(shard -> shard.owner().equals(added));
+        assertThat(scene.cluster.state().shards())
+                .anyMatch(shard -> shard.owner().equals(added));
     }
 
     @Test

@@ -65,7 +65,8 @@ class StaleAnswersTest {
         logged.await();
 
         assertThat(scene.world.await(logged.sendTo(old)).verdict(0)).isEqualTo(Verdict.OUT_OF_ORDER);
-        assertThat(scene.world.await(unlogged.sendTo(scene.owner(0))).verdict(0)).isEqualTo(Verdict.CONFLICT);
+        assertThat(scene.world.await(unlogged.sendTo(scene.owner(0))).verdict(0))
+                .isEqualTo(Verdict.CONFLICT);
     }
 
     @Test

@@ -218,7 +218,8 @@ public final class ReceiptFiles {
     /** Gives what each sound file says. Files that are all damaged still say that the disk is not an empty one. */
     private List<Contents> load() throws IOException {
         List<Contents> found = new ArrayList<>();
-        // The logs do not count, since a broker whose folder is emptied under it makes them again, with nothing in them.
+        // The logs do not count, since a broker whose folder is emptied under it makes them again, with nothing in
+        // them.
         List<String> lists = namesOn(disk).stream().filter(NAMES::contains).toList();
         for (String name : lists) {
             try (Disk.File file = disk.open(name)) {
