@@ -2,7 +2,7 @@
 
 **Open.** **Found by** reading (a model). Shown in the simulator.
 
-**How it shows.** A shard's writer dies in mid-switch. Its heir's seal is slow, so the heir announces a segment on the other backend, and dies too. Then that backend dies. The shard waits for it, although the announced segment is empty and the open one's backend works.
+**How it shows.** A shard's writer dies in mid-switch from objects to brokers; the other way, an heir begins on the brokers. Its heir's seal is slow, so the heir announces a segment on the other backend, and dies too. Then that backend dies. The shard waits for it, although the announced segment is empty and the open one's backend works.
 Nothing is lost, and the shard goes on when that backend returns.
 
 **Cause.** An announced segment may hold acknowledged writes, and only its backend can say that it does not.

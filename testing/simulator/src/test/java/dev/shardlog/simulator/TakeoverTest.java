@@ -251,12 +251,12 @@ class TakeoverTest {
     @Test
     @KnownBug(id = "hang-27", failsWith = "a takeover")
     void anEmptyAnnouncedSegmentOnADeadBackendHoldsNoTakeover() {
-        Announced at = Announced.on(BROKERS, OBJECTS);
+        Announced at = Announced.on(OBJECTS, BROKERS);
         Scene scene = at.scene();
-        assertThat(at.segment().backend()).isEqualTo(OBJECTS);
+        assertThat(at.segment().backend()).isEqualTo(BROKERS);
         scene.cluster.node(at.heir()).kill();
         scene.cluster
-                .names(Role.OBJECT_LOG)
+                .names(Role.BROKER)
                 .forEach(name -> scene.cluster.node(name).kill());
         at.seals().lift();
 
