@@ -16,10 +16,11 @@ A `rollback` that met the guard's own would have taken the next order. The conso
 command has printed "Done", and the rollback of a finished order that was repeated would have moved nothing.
 
 **Plans that 0.3.0 stored** kept their inherited origins, so a rollback after the upgrade still undid the earlier order. A shard that is in none of a plan's waves was on the target already, and now stays there.
-Such a plan with no waves at all is a repeat or a subset of an earlier order, and nothing stored tells which, so its rollback is refused and points to `switch`. Reading the history's sentences would have told most cases apart, and guessed the rest.
-An old plan that hurried an unfinished one leaves that one's canary on the target. The tests are `PlansTest.aPlanOfAnEarlierRelease…`; they build the old form by hand. A plan that real processes of 0.3.0 had stored was rolled back rightly too.
+Such a plan with no waves at all is a repeat or a subset of an earlier order, and nothing stored tells which, so its rollback is refused and points to `switch`.
+A new tester found that a plan which had hurried a canary's order then left the canary on the target, with status 0. That is refused too, if the history shows an unfinished earlier order of the same size and target; the history keeps 200 events.
+The tests are the last three of the cluster's `PlansTest`; they build the old form by hand. A plan that real processes of 0.3.0 had stored was rolled back rightly too.
 
-**Tests.** The last three of the cluster's `PlansTest`, `PlanTest.resumingReleasesNoWaveWhileTheCanaryHasFallenBack`, the gateway's `PlansTest.theRepeatOfAPausedOrderFindsItsPlanAndSoDoesItsDryRun`, and `SteerCommandTest`.
+**Tests.** Three more of the cluster's `PlansTest`, `PlanTest.resumingReleasesNoWaveWhileTheCanaryHasFallenBack`, the gateway's `PlansTest.theRepeatOfAPausedOrderFindsItsPlanAndSoDoesItsDryRun`, and `SteerCommandTest`.
 
 **Cost.** A plan has two more flags, which old data reads as false. Logs of 0.2.0 replay by the old rule for origins.
 

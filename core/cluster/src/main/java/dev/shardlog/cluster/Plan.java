@@ -66,18 +66,13 @@ public record Plan(
 
     /** Where a rollback sends each of its shards. One that was in no wave was on the target already. */
     public NavigableMap<Integer, String> wayBack() {
-        if (ownOrigins || phase == Phase.ROLLED_BACK || waves.isEmpty()) {
+        if (ownOrigins || phase == Phase.ROLLED_BACK) {
             return origins;
         }
         NavigableMap<Integer, String> found = new TreeMap<>();
         origins.keySet().forEach(number -> found.put(number, to));
         waves.forEach(wave -> wave.forEach(number -> found.put(number, requireNonNull(origins.get(number)))));
         return found;
-    }
-
-    /** Whether it moved nothing, and has origins that may be those of an order which it did not repeat. */
-    boolean isInDoubt() {
-        return !ownOrigins && waves.isEmpty() && !origins.values().stream().allMatch(to::equals);
     }
 
     /** The shards that must stay where they are for now. */

@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -54,14 +56,15 @@ final class Plans {
             throw Failure.conflict(plans.size() + " switches are unfinished, which is the limit");
         }
         Plan.Phase phase = repeatsFinished ? Plan.Phase.DONE : Plan.Phase.RUNNING;
-        boolean ownOrigins = !draft.replaysOldLog() && repeated.stream().noneMatch(Plan::isInDoubt);
+        boolean ownOrigins =
+                !draft.replaysOldLog() && repeated.stream().noneMatch(plan -> mayBeOldRepeat(before, plan));
         plans.add(new Plan(
                 order, to, pacing, origins, waves, Math.min(1, waves.size()), phase, 0, 0, "", false, ownOrigins));
         draft.plans = List.copyOf(plans);
         numbers.forEach(number -> draft.changeShard(number, shard -> shard.ordered(to, order)));
         draft.note(
                 order,
-                "ordered " + origins.size() + (origins.size() == 1 ? " shard to " : " shards to ") + to
+                orderLine(origins.size(), to)
                         + (waves.size() > 1 ? " in " + waves.size() + " waves" : "")
                         + (pacing.isGuarded() ? ", guarded" : ""));
     }
@@ -89,7 +92,31 @@ final class Plans {
     }
 
     private static NavigableMap<Integer, String> wayBack(Draft draft, Plan plan) {
-        return draft.replaysOldLog() ? plan.origins() : plan.wayBack();
+        return draft.replaysOldLog() || mayBeOldRepeat(draft.before, plan) ? plan.origins() : plan.wayBack();
+    }
+
+    /**
+     * Whether a plan of an earlier release has origins that a repeat would have rightly inherited, and another order wrongly.
+     * One that had shards to move can repeat only an unfinished order of its size, which the history would show.
+     */
+    private static boolean mayBeOldRepeat(ClusterState state, Plan plan) {
+        if (plan.wayBack().equals(plan.origins())) {
+            return false;
+        }
+        String line = orderLine(plan.origins().size(), plan.to());
+        Set<Long> unfinished = new HashSet<>();
+        for (HistoryEvent event : state.history()) {
+            if (event.order() < plan.order() && event.what().startsWith(line)) {
+                unfinished.add(event.order());
+            } else if (event.what().equals("finished") || event.what().startsWith("rolled back")) {
+                unfinished.remove(event.order());
+            }
+        }
+        return plan.waves().isEmpty() || !unfinished.isEmpty();
+    }
+
+    private static String orderLine(int shards, String to) {
+        return "ordered " + shards + (shards == 1 ? " shard to " : " shards to ") + to;
     }
 
     static void steer(Draft draft, OrderCommand.Steer command) {
@@ -152,8 +179,8 @@ final class Plans {
     /** It counts as an order, which a delayed one cannot undo. It clears its shards itself, so it needs no coordinator. */
     private static Plan rollBack(Draft draft, Plan plan, String reason) {
         NavigableMap<Integer, String> wayBack = wayBack(draft, plan);
-        if (plan.isInDoubt() && !draft.replaysOldLog()) {
-            throw Failure.conflict("order " + plan.order() + " found its shards on '" + plan.to()
+        if (mayBeOldRepeat(draft.before, plan) && !draft.replaysOldLog()) {
+            throw Failure.conflict("order " + plan.order() + " found shards on '" + plan.to()
                     + "', and an earlier release did not record whether it repeated the order that moved them;"
                     + " use 'switch' to send them back");
         }

@@ -188,4 +188,12 @@ class PlansTest {
         asStoredByAnEarlierRelease();
         assertThatThrownBy(() -> steer(2, Turn.ROLL_BACK)).hasMessageContaining("use 'switch'");
     }
+
+    @Test
+    void norIsOneThatMayHaveHurriedACanarysOrder() {
+        order("b", ONE_BY_ONE, 0, 1, 2, 3);
+        order("b", Pacing.AT_ONCE, 0, 1, 2, 3);
+        asStoredByAnEarlierRelease();
+        assertThatThrownBy(() -> steer(2, Turn.ROLL_BACK)).hasMessageContaining("use 'switch'");
+    }
 }
