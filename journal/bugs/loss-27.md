@@ -10,6 +10,7 @@ On one machine a single clock is all five.
 **Fix.** `ClusterClock` remembers its steps of over 5 s, and can say what it read a while ago. Keys and segments expire only once they are old by that too.
 
 **A new tester broke that fix** on real processes. It went by the first step only, so a segment that ended while the clocks were 2 h behind was deleted once they were corrected. It now goes by the lowest setting of the period.
+The same tester found that the rest of a keyed request was refused as expired after a leap; that check now goes by the same time.
 My runs with clocks set back had ended no segment meanwhile.
 
 **Not taken.** Moving the time only when all five agree would split the running nodes from those that start later, and do nothing for one machine. Slewing never catches up with a day.

@@ -196,7 +196,8 @@ final class ProducerTable {
 
     /** A claim has no date: once it has expired, its key is free again. */
     private static boolean hasExpired(ProducerId key, Now now) {
-        return !key.isClaim() && -key.issuedMicros() < now.clusterMicros() - LIFETIME_MICROS;
+        long keptSinceMicros = Math.min(now.clusterMicros() - KeyTable.KEPT_MICROS, now.keysSinceMicros());
+        return !key.isClaim() && -key.issuedMicros() < keptSinceMicros + KeyTable.KEPT_MICROS - LIFETIME_MICROS;
     }
 
     /** A key has only one entry, so another sequence counts as other content. */

@@ -144,7 +144,8 @@ class WrongClockTest {
         setThreeClocks(Duration.ofMinutes(10));
         assertThat(keyed.await()).isEqualTo(claim);
 
-        scene.call(0).await();
+        Scene.Call rest = scene.new Call(ProducerId.claimed(7, claim.timestamp()), 1, 0);
+        assertThat(rest.await().position()).as("the rest of its request").isEqualTo(claim.position() + 1);
         setThreeClocks(Duration.ZERO);
         String owner = scene.owner(0);
         scene.cluster.node(owner).kill();
