@@ -11,11 +11,13 @@
 A drain into a backend whose servers had been removed was accepted too, and waited for ever. It is refused (`StaleGroundsTest`).
 
 **A tester broke that fix** on real processes, in two ways. Segments that a takeover ended have no recorded size, so after one restart a drain of 400 MB counted as empty. And one large broker raised the room, although it holds only one copy.
-The room now counts one copy for each node. `DrainRoom` also watches the copies under way, whatever was estimated: they may take an eighth of the remaining room each second, and pause at an eighth of the most that the target has had.
+The room now counts one copy for each node. `DrainRoom` also watches the copies under way, whatever was estimated: they may take an eighth of the remaining room each second, and end at an eighth of the most that the target has had.
+They only paused at first. A new tester showed that live writes then filled the rest, while the unfinished copies kept their room. They are now given up, and tried again after 10 minutes or with more room.
 
 **Tests.** `FreeSpaceTest`, `FullDiskTest.aDrainWaitsForRoomAndLeavesItsTargetWritable`, and the gateway's `PlansTest.aDrainThatCannotFitIsRefused`.
 
 **Cost.** A drain begins up to a second later. One that would have fitted only thanks to cleanup has to wait for that.
 
-**Left.** An outside bucket reports no room. A drain of segments with no recorded size is accepted and then waits, where one of known size is refused; what it has copied stays until it is cancelled.
+**Left.** An outside bucket reports no room. A drain of segments with no recorded size is accepted and then waits, where one of known size is refused; the segments that it has finished stay, and may leave writes only an eighth of the room.
+Copies are placed without regard to room, so two small brokers of five can fill while writes go on on the others.
 Copies pause while the metadata does not answer.

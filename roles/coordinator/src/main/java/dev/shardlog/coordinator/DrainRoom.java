@@ -9,12 +9,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * Keeps drains from filling their targets, which would stop the shards that write there. Not every segment has a recorded
- * size, so copies that have begun are slowed and paused too.
+ * size, so copies that have begun are slowed too, and ended when little room is left.
  */
 final class DrainRoom {
     private static final Duration MEASURE_EVERY = Duration.ofSeconds(1);
@@ -22,8 +23,14 @@ final class DrainRoom {
     /** Copies leave this part of the most room that a target has had, and take this part of what is left in a second. */
     private static final int PARTS = 8;
 
-    /** @param lacking why no copy may begin */
-    private record Target(long mostBytes, long bytesPerSecond, Optional<String> lacking) {}
+    /** Ending the copies frees their room, so they would begin again at once. Only more room than ever cuts this short. */
+    private static final Duration RETRY_AFTER = Duration.ofMinutes(10);
+
+    /**
+     * @param lacking why no copy may begin
+     * @param overflowedNs when its copies were ended for want of room, for as long as they wait
+     */
+    private record Target(long mostBytes, long bytesPerSecond, Optional<String> lacking, OptionalLong overflowedNs) {}
 
     private final Loop loop;
     private final Metadata metadata;
@@ -48,10 +55,10 @@ final class DrainRoom {
         return target != null && target.lacking().isEmpty();
     }
 
-    /** For all copies together; 0 while they must pause. */
+    /** For all copies together: 0 if they must end, and a trickle while the room is not known. */
     long bytesPerSecondTo(String backend) {
         Target target = targets.get(backend);
-        return target == null || loop.hasElapsed(measuredNs, TRUSTED_FOR) ? 0 : target.bytesPerSecond();
+        return target == null || loop.hasElapsed(measuredNs, TRUSTED_FOR) ? 1 : target.bytesPerSecond();
     }
 
     /** The room that a drain waits for, in words for an operator. */
@@ -77,18 +84,24 @@ final class DrainRoom {
     }
 
     private Target judge(String backend, Map<String, Condition> conditions) {
-        Target before = targets.get(backend);
-        long most = before == null ? 0 : before.mostBytes();
+        Target before = targets.getOrDefault(backend, new Target(0, 0, Optional.empty(), OptionalLong.empty()));
         Long free = FreeSpace.of(metadata.state(), conditions, backend).bytes();
         if (free == null) {
-            return new Target(most, Long.MAX_VALUE, Optional.empty());
+            return new Target(before.mostBytes(), Long.MAX_VALUE, Optional.empty(), before.overflowedNs());
         }
-        most = Math.max(most, free);
+        long most = Math.max(before.mostBytes(), free);
         Optional<String> lacking = FreeSpace.lackingForDrains(metadata.state(), conditions, backend);
-        String floor = "more room on '" + backend + "', whose last " + (free >> 20) + " MiB are kept for writes";
-        return free > most / PARTS || (lacking.isEmpty() && knowsAllSizes(backend))
-                ? new Target(most, free / PARTS, lacking)
-                : new Target(most, 0, Optional.of(lacking.orElse(floor)));
+        boolean waits = before.overflowedNs().isPresent()
+                && !loop.hasElapsed(before.overflowedNs().getAsLong(), RETRY_AFTER)
+                && free - before.mostBytes() <= before.mostBytes() / PARTS;
+        if ((!waits && free > most / PARTS) || (lacking.isEmpty() && knowsAllSizes(backend))) {
+            return new Target(most, Math.max(1, free / PARTS), lacking, OptionalLong.empty());
+        }
+        return new Target(
+                before.mostBytes(),
+                0,
+                Optional.of(lacking.orElse("more room on '" + backend + "', which its copies would have filled")),
+                waits ? before.overflowedNs() : OptionalLong.of(loop.nowNs()));
     }
 
     private boolean knowsAllSizes(String target) {

@@ -101,13 +101,13 @@ final class Drainer {
                 .anyMatch(first -> first.name().equals(name));
     }
 
-    /** The copies under way share the rate that the drain has now. It is 0 once the drain has ended or turned elsewhere. */
+    /** The copies under way share the rate that the drain has now. It is 0 once the drain has ended, turned elsewhere or run out of room. */
     private long rateOfOneCopy(String from, String to) {
         BackendSpec.Drain drain = metadata.state().backend(from).drain();
-        return drain == null || !drain.to().equals(to)
+        long rate = drain == null || !drain.to().equals(to)
                 ? 0
-                : Math.max(
-                        1, Math.min(drain.bytesPerSecond(), room.bytesPerSecondTo(to)) / Math.max(1, copying.size()));
+                : Math.min(drain.bytesPerSecond(), room.bytesPerSecondTo(to));
+        return rate == 0 ? 0 : Math.max(1, rate / Math.max(1, copying.size()));
     }
 
     private void start(Segment segment, int copies, BackendSpec.Drain drain) {
@@ -131,6 +131,10 @@ final class Drainer {
                     failure -> {
                         trouble = "a drain's copy of segment " + segment.id() + ": " + failure.getMessage();
                         copying.remove(shard);
+                        if (room.bytesPerSecondTo(drain.to()) == 0) {
+                            // Servers delete an unfinished copy only once the next has its number.
+                            loop.detach(metadata.commit(new CopyCommand.BeginCopy(Chain.copyId(shard, copies + 2))));
+                        }
                     });
         }
     }

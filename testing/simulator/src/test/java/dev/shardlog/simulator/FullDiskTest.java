@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -110,5 +111,28 @@ class FullDiskTest {
         brokers.forEach(name -> scene.cluster.node(name).disk().setCapacity(10L * CAPACITY_BYTES));
         scene.until("it is drained", () -> !scene.cluster.state().isInUse(OBJECTS));
         assertThat(scene.verify()).isEqualTo(40);
+    }
+
+    @Test
+    void aCopyThatWouldFillItsTargetGivesItsRoomBack() {
+        scene.switchTo(OBJECTS);
+        String owner = scene.owner(0);
+        Wires.Rule rolls = scene.holdLinksOf(owner);
+        IntStream.range(0, 40).forEach(more -> scene.world.await(write(0, CAPACITY_BYTES / 30)));
+        scene.cluster.node(owner).kill();
+        scene.awaitTakeover(0, owner);
+        rolls.lift();
+        scene.cluster.reboot(owner);
+        scene.switchTo(BROKERS);
+        brokers.forEach(name -> scene.cluster.node(name).disk().setCapacity(CAPACITY_BYTES));
+        scene.runMillis(3000);
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
+        scene.runMillis(40_000);
+
+        assertThat(scene.cluster.condition("coordinator-1").waitingFor()).contains("more room on 'brokers'");
+        assertThat(brokers)
+                .allSatisfy(name -> assertThat(
+                                scene.cluster.condition(name).figures().get("free_bytes"))
+                        .isGreaterThan(CAPACITY_BYTES / 2));
     }
 }
