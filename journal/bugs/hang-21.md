@@ -6,7 +6,7 @@
 
 **Fix.** Both timeouts also allow for sending at 1 Mbit/s: the first for the oldest open message to that writer, and the second for all that is unanswered.
 
-**What it broke.** A tester, a model, found that this allowance outlasted a producer's patience, by 8 s for each MB. The patience is now looked at after each timeout (`theTimeThatIsAllowedForSendingDoesNotOutlastThePatience`).
+**What it broke.** A tester, a model, found that this allowance outlasted a producer's patience, by 8 s for each MB. The patience is now looked at after each timeout, also for calls that wait behind other producers (`theTimeThatIsAllowedForSendingDoesNotOutlastThePatience`).
 
 **The same mistake elsewhere.** On a link of 3 Mbit/s `load` gave up on its oldest batch after 60 s, while others got through. It now counts from the last acknowledgement of any write (`StallWatchTest`).
 

@@ -6,7 +6,7 @@
 
 **Fix.** Before either says that an index is missing, it waits until every acknowledged write is applied. The description of one name can also read a short log, and so needs no indexer.
 
-**Where else I looked.** `_mapping` and `_alias` share the fix. Creating, deleting and `_refresh` waited already. A search, and a listing by a pattern, may lag behind a write (R2), and so may miss its index.
+**Where else I looked.** `_mapping` and `_alias` share the fix, and so does `/_log/mappings`, which a tester found that I had missed. Creating, deleting and `_refresh` waited already. A search, and a listing by a pattern, may lag behind a write (R2), and so may miss its index.
 
 **Test.** `NameChangesTest.noReadDeniesTheIndexOfAWriteThatIsAcknowledgedAndNotApplied`.
 

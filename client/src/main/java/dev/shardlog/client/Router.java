@@ -112,9 +112,8 @@ public final class Router {
                     timeout.toNanos() + SENDING_NS_PER_BYTE * oldest.bytes - (loop.nowNs() - window.movedUpNs(sentNs));
             if (leftNs > 0) {
                 timer = loop.schedule(Duration.ofNanos(Math.min(leftNs, timeout.toNanos())), this::timeOut);
-                unanswered().stream()
-                        .filter(attempt -> attempt.lane().isOutOfPatience(attempt.shipment()))
-                        .forEach(attempt -> attempt.lane().failed(attempt, lateness()));
+                unanswered().forEach(attempt -> attempt.lane().checkPatience(this::lateness));
+                window.waiting().forEach(lane -> lane.checkPatience(this::lateness));
             } else {
                 finish(lateness());
             }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -254,7 +255,15 @@ final class ShardQueue {
         }
     }
 
-    boolean isOutOfPatience(PendingEntry shipment) {
+    /** Gives up if a write has waited too long, though no attempt has failed. */
+    void checkPatience(Supplier<Failure> cause) {
+        PendingEntry oldest = oldestUnsettled();
+        if (oldest != null && flow.failure() == null && isOutOfPatience(oldest)) {
+            retry(oldest, cause.get());
+        }
+    }
+
+    private boolean isOutOfPatience(PendingEntry shipment) {
         return loop.hasElapsed(shipment.queuedNs, flow.options.patience());
     }
 

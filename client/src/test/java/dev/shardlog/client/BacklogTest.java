@@ -95,6 +95,25 @@ class BacklogTest {
         assertThat(acks).isCompletedExceptionally();
     }
 
+    @Test
+    void norDoesTheWaitBehindAnotherProducer() {
+        world.wires().skipEncoding();
+        writer.network().serve(Append.class, append -> new CompletableFuture<>());
+        Router router =
+                new Router(app, app.network(), new Routes(1, List.of(writer.address()), new int[1], new int[1]));
+        List<Write> writes = IntStream.range(0, 1000)
+                .mapToObj(write -> Write.upsert("items", "id-" + write, DOC))
+                .toList();
+        for (int other = 0; other < 40; other++) {
+            var _ = new Producer(app, router, ProducerOptions.DEFAULT).append(writes);
+        }
+        world.runFor(Duration.ofMillis(100));
+        CompletableFuture<List<Ack>> acks =
+                new Producer(app, router, ProducerOptions.DEFAULT.withPatience(Duration.ofSeconds(2))).append(writes);
+        world.runFor(Duration.ofSeconds(4));
+        assertThat(acks).isCompletedExceptionally();
+    }
+
     /** Takes the bytes at a steady rate, resends included. */
     private CompletableFuture<Append.Answers> logInTurn(Append append) {
         List<Entry> entries = Entry.split(append.entries(), 0, append.entries().length);

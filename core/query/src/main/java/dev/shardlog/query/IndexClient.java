@@ -206,7 +206,7 @@ public final class IndexClient {
                     }
                     return index;
                 })
-                .thenCompose(index -> access.read(
+                .thenCompose(index -> read(
                         index,
                         (state, indexes) ->
                                 byIndex(indexes, (mapping, json) -> json.setAll(MappingJson.renderWhole(mapping)))));

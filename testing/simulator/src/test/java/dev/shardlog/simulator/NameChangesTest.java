@@ -125,7 +125,13 @@ class NameChangesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"GET /sale", "GET /sale/_mapping", "'GET /blue,sale/_alias'", "GET /sale/_doc/ABSENT"})
+    @CsvSource({
+        "GET /sale",
+        "GET /sale/_mapping",
+        "GET /_log/mappings/sale",
+        "'GET /blue,sale/_alias'",
+        "GET /sale/_doc/ABSENT"
+    })
     void noReadDeniesTheIndexOfAWriteThatIsAcknowledgedAndNotApplied(String route) {
         String absent = firstId(id -> Write.shardOf("sale", id, 4) != Write.shardOf("sale", "id-0", 4));
         Wires.Rule slow = world.wires()
