@@ -51,7 +51,7 @@ such names count only beside a `page`, or a list called `data` or the like. A ro
 | Seconds with a fraction in a date; long codes in a declared `double` | Rejected |
 | Pages with a list of `links`, or a `size` | More names. The list still has an end |
 
-Two of those mends broke sound files, as another tester found. A tab that only pads the header no longer wins, and flags that repeat their columns' names load if the row has a digit.
+Two of those mends broke sound files, as another tester found. A tab that only pads the header no longer wins, and flags that repeat their own columns' names load if another cell has a digit. (At first any digit would do, which let a second header with `image1` through, as the next tester found.)
 
 **`--dry-run` passed a code of 20 digits** that a dynamic field then rejected, since OpenSearch's form of a mapping does not say that a number is dynamic. `GET /_log/mappings/NAME` now does, also to a `read` token, and `load` asks nothing else.
 So a dry run now also exits 1 for fractions in a declared whole number, as the real run does. The tests are `MisreadingTest.aDryRunRejectsACodeThatADynamicFieldCannotHold` and `EndToEndTest`.

@@ -150,8 +150,8 @@ record CsvLayout(
 
         /** Commas are common in cells, so they lose a tie with a delimiter that splits as many rows. Tabs are so rare that they need none. */
         boolean beats(Reading other) {
-            if (delimiter == '\t' && isTable() && other.isTable() && onlyPads(other.delimiter)) {
-                return false;
+            if (onlyPads(other) || other.onlyPads(this)) {
+                return other.delimiter == '\t';
             }
             boolean splitsAsMany = split() >= other.split();
             return score() > other.score()
@@ -159,13 +159,16 @@ record CsvLayout(
                     || (delimiter == '\t' && isTable() && splitsAsMany);
         }
 
-        /** Whether in the header it comes only at the line's ends, or beside the other delimiter. */
-        private boolean onlyPads(char other) {
+        /** Whether it is a tab that in the header comes only at the line's ends, or beside the other delimiter. */
+        private boolean onlyPads(Reading other) {
+            if (delimiter != '\t' || !isTable() || !other.isTable()) {
+                return false;
+            }
             List<String> cells = belowTitles().rows.getFirst().cells().stream()
                     .map(String::strip)
                     .filter(cell -> !cell.isEmpty())
                     .toList();
-            String mark = String.valueOf(other);
+            String mark = String.valueOf(other.delimiter);
             return IntStream.range(1, cells.size())
                     .allMatch(
                             i -> cells.get(i - 1).endsWith(mark) || cells.get(i).startsWith(mark));

@@ -86,16 +86,27 @@ final class CsvParts {
             throw new Unreadable("line " + row.line()
                     + " has the header's names in another order; load the parts of the file one by one");
         }
-        // Flags may repeat their columns' names, beside a code or a price.
-        boolean mayBeNames = names.contains(cells.getFirst())
-                || cells.stream().allMatch(cell -> cell.chars().noneMatch(Character::isDigit));
         if (2 * shared >= cells.size()
-                && ((layout.guessed() && mayBeNames)
+                && ((layout.guessed() && !mayBeFlags(cells))
                         || (previous != null && hasWordsBelowFigures(cells, previous.stripped())))) {
             throw new Unreadable(
                     "line " + row.line() + " looks like another header; load the parts of the file one by one"
                             + (layout.guessed() ? ", or pass --header-line if it is data" : ""));
         }
+    }
+
+    /** Flags may repeat the names of their own columns, after an id and beside a code or a price. */
+    private boolean mayBeFlags(List<String> cells) {
+        boolean hasDigits = false;
+        for (int i = 0; i < cells.size(); i++) {
+            String cell = cells.get(i);
+            if (!namesInAnyCase.contains(cell)) {
+                hasDigits |= cell.chars().anyMatch(Character::isDigit);
+            } else if (i == 0 || i >= names.size() || !cell.equalsIgnoreCase(names.get(i))) {
+                return false;
+            }
+        }
+        return hasDigits;
     }
 
     private static boolean hasWordsBelowFigures(List<String> cells, List<String> above) {

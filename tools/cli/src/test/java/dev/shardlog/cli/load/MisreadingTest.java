@@ -247,9 +247,17 @@ class MisreadingTest implements RowSink {
 
     @Test
     void aTabThatOnlyPadsIsNoDelimiter() throws IOException {
-        for (String row : List.of("%s,%s,%s\t\n", "%s\t,%s,%s\n", "%s;\t%s;%s\n")) {
+        for (String row : List.of("%s,%s,%s\t\n", "%s\t,%s,%s\n", "%s;\t%s;%s\n", "%s|\t%s|\t%s\n")) {
             read("f.csv", row.formatted("id", "name", "price") + row.formatted("A", "Pot", "2"));
             assertThat(ids).containsExactly("A");
+        }
+    }
+
+    @Test
+    void aSecondHeaderMayHaveDigitsInItsNames() {
+        for (String second : List.of("brand,id,name,image2", "ID,Name,Colour,Image2", "code,name,colour,image1")) {
+            assertThatThrownBy(() -> read("f.csv", "id,name,colour,image1\nA,Desk,blue,a.jpg\n" + second))
+                    .hasMessageContaining("line 3 looks like another header");
         }
     }
 
