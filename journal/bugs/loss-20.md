@@ -22,6 +22,9 @@ The files of earlier releases are unchanged, and two new ones lie beside them. W
 A new tester found that a broker whose folder was emptied under it made the logs again, and then passed for one with a used disk, so a position was given again. Only the lists now count as that sign
 (`aFolderThatIsEmptiedUnderItsBrokerIsNotTakenForASoundOne`).
 
+Testers also found that damage at the start of a log made it pass for a data file, and so cost all its receipts. A log is now known by any sound receipt in its first sector, or the next, or at its end
+(`damageAtTheStartOfALogOfReceiptsCostsNoLaterOne`). Damage to a block's own receipt, beside the block's and a lost disk, still goes unnoticed for up to a second.
+
 **Tests.** `BrokerDamageTest.soItDoesWhenTheBlockWasConfirmedJustBeforeAPowerLoss` tries five kinds of damage, and `aWriteThatAPowerLossInterruptsBesideOneLostDiskHoldsNoTakeover` guards the other side.
 `LostBrokerTailTest.noPositionIsGivenAgainWhenNobodyHasSeenIt` is the first case, and `anIndexerIsAWitness` has an old disk.
 

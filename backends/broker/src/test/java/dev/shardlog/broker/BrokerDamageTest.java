@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -346,15 +347,16 @@ class BrokerDamageTest {
         assertAllHold(writer, 30);
     }
 
-    @Test
-    void aFlippedBitInALogOfReceiptsCostsOnlyOne() {
-        TestAppender writer = scene.written(200);
+    @ParameterizedTest
+    @CsvSource({"300, 8", "256, 4096", "300, 4096", "300, 8192"})
+    void damageAtTheStartOfALogOfReceiptsCostsNoLaterOne(int blocks, int zeroedBytes) {
+        TestAppender writer = scene.written(blocks);
         scene.brokers.names().forEach(name -> scene.brokers.node(name).kill());
-        files("A", "receipts-log").forEach(log -> scene.brokers.disk("A").flipBit(log, 5));
-        scene.damage("A", block(writer, 199));
+        files("A", "receipts-log").forEach(log -> scene.brokers.disk("A").overwrite(log, 0, new byte[zeroedBytes]));
+        scene.damage("A", block(writer, blocks - 1));
         scene.brokers.losePowerAndRestart("A");
 
-        assertThat(scene.holding("A", SEGMENT).damaged()).isEqualTo(Ranges.of(199, 200));
+        assertThat(scene.holding("A", SEGMENT).damaged()).isEqualTo(Ranges.of(blocks - 1, blocks));
     }
 
     @Test

@@ -185,11 +185,22 @@ final class ReceiptLog {
         return found;
     }
 
-    /** Whether a file has a sound receipt in its first sector, which a data file never has. */
+    /**
+     * Whether a file has a sound receipt where a data file has no user's bytes: up to the start of its first frame, or at the
+     * end of a page that is not whole.
+     */
     static boolean isIn(Disk.File file) throws IOException {
-        byte[] first = new byte[Disk.SECTOR_BYTES];
-        return file.salvage(0, ByteBuffer.wrap(first))
-                && IntStream.iterate(0, at -> at < first.length, at -> at + RECEIPT_BYTES)
-                        .anyMatch(at -> Bytes.getInt(first, at) == checkOf(first, at));
+        long size = file.size();
+        return hasReceipt(file, 0, FileFrames.FIRST_AT + RECEIPT_BYTES)
+                || (size > RECEIPT_BYTES
+                        && size % PageWriter.PAGE_BYTES != 0
+                        && hasReceipt(file, size - RECEIPT_BYTES, RECEIPT_BYTES));
+    }
+
+    private static boolean hasReceipt(Disk.File file, long from, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        file.salvage(from, ByteBuffer.wrap(bytes));
+        return IntStream.iterate(0, at -> at < length, at -> at + RECEIPT_BYTES)
+                .anyMatch(at -> Bytes.getInt(bytes, at) == checkOf(bytes, at));
     }
 }
