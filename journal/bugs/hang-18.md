@@ -1,6 +1,6 @@
 # hang-18: a drain filled its target
 
-**Found by** reading (a model), as a suspicion. It was reproduced in the simulator, and not on real processes.
+**Open in part:** see "Left". **Found by** reading (a model), as a suspicion. It was reproduced in the simulator, and not on real processes.
 
 **How it showed.** A drain of more history than its target had room for filled the target's disks. The shards there could not fall back either, since a drained backend is excluded.
 
@@ -19,5 +19,5 @@ They only paused at first. A new tester showed that live writes then filled the 
 **Cost.** A drain begins up to a second later. One that would have fitted only thanks to cleanup has to wait for that.
 
 **Left.** An outside bucket reports no room. A drain of segments with no recorded size is accepted and then waits, where one of known size is refused; the segments that it has finished stay, and may leave writes only an eighth of the room.
-Copies are placed without regard to room, so two small brokers of five can fill while writes go on on the others.
+Copies are placed without regard to room, so two small brokers of five can fill while writes continue on the others. No fix was tried for that; `aDrainFillsNoSmallBrokerWhileLargeOnesHaveRoom` is expected to fail.
 Copies pause while the metadata does not answer.

@@ -8,9 +8,11 @@ import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Holdback;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +39,10 @@ class FullDiskTest {
     }
 
     private CompletableFuture<List<Ack>> write(int shard, int bytes) {
+        return write(scene, shard, bytes);
+    }
+
+    private static CompletableFuture<List<Ack>> write(Scene scene, int shard, int bytes) {
         ProducerId producer = ProducerId.issue(scene.app);
         List<Write> writes = List.of(scene.history.newWrite(producer.hashCode(), scene.clients.idIn(shard), bytes));
         return scene.app
@@ -134,5 +140,29 @@ class FullDiskTest {
                 .allSatisfy(name -> assertThat(
                                 scene.cluster.condition(name).figures().get("free_bytes"))
                         .isGreaterThan(CAPACITY_BYTES / 2));
+    }
+
+    @Test
+    @KnownBug(id = "hang-18", failsWith = "the room on a small broker")
+    void aDrainFillsNoSmallBrokerWhileLargeOnesHaveRoom() {
+        Scene five = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 5, 1), OBJECTS);
+        IntStream.range(0, 40).forEach(more -> five.world.await(write(five, 0, CAPACITY_BYTES / 30)));
+        five.switchTo(BROKERS);
+        List<String> small = five.open(0).placement().holders().stream()
+                .map(Placement.Holder::name)
+                .limit(2)
+                .toList();
+        small.forEach(name -> five.cluster.node(name).disk().setCapacity(CAPACITY_BYTES));
+        five.runMillis(3000);
+        five.world.await(five.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
+
+        for (int step = 0; step < 300; step++) {
+            five.runMillis(100);
+            for (String name : small) {
+                assertThat(five.cluster.condition(name).figures().get("free_bytes"))
+                        .as("the room on a small broker")
+                        .isPositive();
+            }
+        }
     }
 }
