@@ -67,7 +67,13 @@ The tester's guess, that a peer's segments took a merge's room, was not in that 
 ## Open
 
 The limits overlap by design, and add up to one and a half heaps. Making them fit would cut fields and changes to a third each, and ordinary indexes use little of either at once. Two testers, both models, judged the pool's tests
-less strict than that sum, so it stays, as `IndexerMemoryTest.anIndexersLimitsAddUpToLessThanItsHeap`, and is expected to fail. What can still happen, though none of it has been seen:
+less strict than that sum, so it stays, as `IndexerMemoryTest.anIndexersLimitsAddUpToLessThanItsHeap`, and is expected to fail. What can still happen:
+
+- **Seen, and not traced.** A tester's join under heavy updates ran an indexer of 256 MB out of heap once. The fixer's two runs lived, at up to 198 MB. With the decoded pages bounded, another tester's join of four partitions
+  was unfinished after 100 idle seconds, and its indexer did not answer the metadata. A heap that is nearly full would explain that.
+- **Seen once.** Mappings that come after the fields are counted in full only at the next start. So with 126,000 such fields in 256 MB, 6 of 42 indexes were set aside after a restart with the same heap. That is the budget as meant, but late.
+
+And, by reading:
 
 - HTTP bodies, connections and one bulk are counted and do not wait for the pool. With fields at their limit and a wide merge at the same moment, they can be too much.
 - Mappings are on every node's heap, up to 160 MB at the limit of 400,000 fields. Those that come when the fields' room is already full are not made up for.
