@@ -1,6 +1,6 @@
 # The baseline
 
-`a9b4404`, tagged `baseline`, is the first commit that does the whole main job. [Performance](../docs/performance.md) has its runs of
+`a9b4404`, tagged `baseline`, is the first commit that does the whole main job. [Earlier measurements](earlier-measurements.md) has its runs of
 the whole database and of the log on brokers, beside today's.
 
 | Load | Result |

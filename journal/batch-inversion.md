@@ -5,7 +5,7 @@ cores. A CPU profile of the load put 50% of an indexer in Lucene's `updateDocume
 Under partial updates, key lookups and JSON parsers took a further 17%.
 
 All figures here are from a shared machine with a load average of 30 to 100. Compare them only within a row or a table. The published ones are in
-[Performance](../docs/performance.md).
+[Earlier measurements](earlier-measurements.md).
 
 | Option | Verdict |
 |---|---|

@@ -31,7 +31,7 @@ retention, plus the age at which a segment rolls, plus about 2 s of trimming. Wi
 | Sending the third copy only if the first two are slow | Not built. Every ended segment must reach three copies, so it saves bytes only for data that is trimmed within seconds |
 
 With a long retention, three brokers on this one disk hold what its slow regime takes, about 260,000 writes a second. Brokers with disks of their own
-[hold far more](../docs/performance.md#growth).
+[hold far more](earlier-measurements.md#growth).
 
 ## A failed attempt to measure
 

@@ -1,7 +1,7 @@
 # Looking for cliffs at the interfaces
 
 **The problem.** The scenarios use one kind of client. `Timings` tries the corners: one write or many, 50 B or 100 KB, one producer or
-thousands, each way in and out. [The manual](../docs/performance.md#each-interface) has today's table. These runs are from `dd8bf22`, on a machine that was crowded throughout, so
+thousands, each way in and out. [Earlier measurements](earlier-measurements.md#each-interface) has the last table. These runs are from `dd8bf22`, on a machine that was crowded throughout, so
 only failures and large ratios mean anything. Old (`33379dc`) and new ran alternately on two live clusters.
 
 | Suspect | Old | New | Outcome |

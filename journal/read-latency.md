@@ -52,4 +52,4 @@ So sharing does nothing for this p99. It is for searches that match much of a la
 - **Asking a majority of the metadata directly**, which would make a get one round trip. It needs a new kind of read in the consensus layer.
 - **Fewer thread crossings**, by running small searches on the indexer's loop. One slow search would then stall that node's log and its heartbeats.
 
-With all of this the p99 is [0.46 to 0.61 of OpenSearch's](../docs/performance.md#beside-opensearch), so the goal of half is met only on the largest catalog.
+With all of this the p99 is [0.46 to 0.61 of OpenSearch's](earlier-measurements.md#beside-opensearch), so the goal of half is met only on the largest catalog.

@@ -3,7 +3,7 @@
 ## The problem
 
 The benchmarks keep seconds of log, and the target keeps 35 hours: 56,064 segments, and on each of twelve brokers as many files, with
-3.6 million extents. `LongHistory` builds that without payloads and runs real processes on it ([what exactly](../docs/performance.md#30-tb-of-history)).
+3.6 million extents. `LongHistory` builds that without payloads and runs real processes on it ([what exactly](earlier-measurements.md#30-tb-of-history)).
 The machine was overloaded throughout, with a load average of 20 to 60 on 32 cores.
 
 | With 30 TB | Before (58313c0), one run | After (7b5321a to 0df9a86), four runs |
