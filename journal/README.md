@@ -109,6 +109,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 |---|---|
 | [Can the checks fail?](guards.md) | Fifteen guards were removed in turn, to see what notices |
 | [The independent check](independent-check.md) | A recorder and a judge that share no code with the product |
+| [The promises, checked](readings/promises-checked.md) | Which held, broke or went unchecked in a record of clients' requests |
 | [Waits under faults](waits-under-faults.md) | The worst day and catching up, on real processes |
 | [Long runs](soak.md) | Hours of faults on real processes, a million seeds, true power loss, overload and damage |
 | [A review of the design](review.md) | What was written twice, what nothing used, and what was left |
@@ -117,6 +118,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The retail catalog](retail-catalog.md) | What it costs beside a real one, and how its searches are judged |
 | [What the new checks cost](cost-of-safety.md) | A few percent of the indexers' CPU, spread thinly, and a cold start that was won back |
 | [What the fixes of 0.4.0 cost](cost-of-correctness.md) | Release 0.3.0 against the new code, on one machine |
+| [Measurements of 0.1.0 to 0.3.0](earlier-measurements.md) | One machine, many machines, Kafka, OpenSearch and 30 TB |
 | [Spot measurements](spot-measurements.md) | Loading a file, and following the runbook under load |
 
 ## Bugs
