@@ -26,7 +26,7 @@ A tester, a model that wrote none of the code, recorded what clients sent and go
 | Documents: outcomes, keys, conditions, rejections and deletion | Held |
 | A get reflects every acknowledged write | Held for documents. **Broken**† for a new index: [wrong-31](../bugs/wrong-31.md) |
 | Searches are whole, fresh and exact | Held. Their overload was not checked |
-| Answers are OpenSearch's | 11 of 2,400 differed†: `filter_path` with `**`, and a fraction as the edge of a range of whole numbers |
+| Answers are OpenSearch's | 11 of 2,400 differed†: `filter_path` with `**`, and a fraction as the edge of a range of whole numbers. In those that we read again, OpenSearch was the one that erred, and the manual now lists both |
 | Aliases | Held in 54 swaps. A swap's 503 was not checked |
 | HTTP, and seven of the limits | Held. The 429s and the limit on producers were not checked |
 | The Java client | Held for order and exactly once. **Broken**† for its patience: [hang-21](../bugs/hang-21.md) |
