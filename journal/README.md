@@ -110,6 +110,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Can the checks fail?](guards.md) | Fifteen guards were removed in turn, to see what notices |
 | [The independent check](independent-check.md) | A recorder and a judge that share no code with the product |
 | [The promises, checked](readings/promises-checked.md) | Which held, broke or went unchecked in a record of clients' requests |
+| [Moves in the simulator](readings/moves.md) | Addresses that change hands, and changes of members beside a bad disk |
 | [Waits under faults](waits-under-faults.md) | The worst day and catching up, on real processes |
 | [Long runs](soak.md) | Hours of faults on real processes, a million seeds, true power loss, overload and damage |
 | [A review of the design](review.md) | What was written twice, what nothing used, and what was left |
