@@ -57,7 +57,7 @@ Take a request with no version that the network holds, while its connection stay
 a client that has just sent a second `DELETE /products` on purpose. It must carry out that one, so it carries out both. No rule at the node can separate them: stock clients
 send no date and no id, and TCP's timestamps end at a proxy and have no common origin. Watching for the connection's end was the attempt, and it covers a caller
 whose close arrives before the commit. It misses a proxy that keeps the connection, and a close that is delayed more than the request.
-A stall under 2 s with an open connection counts as prompt too. The way out is the header.
+A stall under 2 s with an open connection counts as prompt too: on real processes, a swap that was sent to two nodes at once, one of them paused for 0.6 s, removed a refilled index. A shorter bound would only move that edge. The way out is the header.
 This part stays open, with a test in `LateRequestsTest` that is expected to fail. It also covers a `declare-lost` for members with no leader, which no version can order.
 
 A document write without a key that the network delivers late, to a node that has not stalled, is a new write, as its retry is. So is one whose node is paused between that last question and the socket. An idempotency key or `if_seq_no` prevents that.
