@@ -226,6 +226,50 @@ class BrokerDamageTest {
     }
 
     @Test
+    void norIsOneThatIsEmptiedUnderLoadAndHasANewFileButNoListYet() {
+        TestAppender writer = writtenWithoutC();
+        SimDisk disk = scene.brokers.disk("A");
+        disk.list().forEach(disk::loseFile);
+        for (int block = 0; block < 100; block++) {
+            writer.append(1, 2000);
+            scene.await("confirmation", writer::allDurable);
+        }
+        scene.brokers.node("A").kill();
+        assertThat(disk.list()).anyMatch(name -> name.endsWith(".blocks")).doesNotContain("receipts-a", "receipts-b");
+        restartWithEmptyDisk("B");
+
+        assertTakeoverWaitsFor("a sound copy of offset 0");
+    }
+
+    @Test
+    void norOneWhoseBrokerDiesAsItMakesAListAgain() {
+        writtenWithoutC();
+        SimDisk disk = scene.brokers.disk("A");
+        disk.list().forEach(disk::loseFile);
+        scene.await("a list", () -> disk.list().contains("receipts-a") || disk.list().contains("receipts-b"));
+        restartWithEmptyDisk("B");
+
+        assertTakeoverWaitsFor("a sound copy of offset 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEmptyDiskStillCountsAsEmptyWhereverItsFirstRunIsCutShort(boolean losesPower) {
+        writtenWithoutC();
+        scene.brokers.node("B").kill();
+        for (int step = 0; step < 30; step++) {
+            SimDisk disk = scene.brokers.emptyDisk();
+            disk.losePowerAfter(losesPower ? step : -1);
+            scene.brokers.restart("A", disk);
+            scene.runMillis(losesPower ? 2500 : (long) Math.pow(1.3, step));
+            disk.losePowerAfter(-1);
+            scene.brokers.restart("A", disk);
+
+            assertThat(scene.holding("A", SEGMENT).runsSinceEmpty()).as("step " + step).isNotEmpty();
+        }
+    }
+
+    @Test
     void aNewDiskIsNotTakenForAnEmptiedOneOnceItsBrokerHasBeenReady() {
         scene.runMillis(20);
         scene.written(1);

@@ -51,6 +51,8 @@ public final class ReceiptFiles {
         static final Contents NOTHING = new Contents(List.of(), List.of());
     }
 
+    private record Folder(List<Contents> lists, boolean hasLogs) {}
+
     private final Loop loop;
     private final Disk disk;
     private final BlockStore store;
@@ -85,7 +87,8 @@ public final class ReceiptFiles {
     /** Tells the store what earlier runs had. It must complete before this run stores a block or answers a seal. */
     public CompletableFuture<Done> start(long incarnation) {
         CompletableFuture<Void> logged = worker.run(() -> ReceiptLog.load(disk)).thenAccept(inherited::putAll);
-        return logged.thenCompose(done -> worker.run(this::load)).thenCompose(found -> {
+        return logged.thenCompose(done -> worker.run(this::load)).thenCompose(folder -> {
+            List<Contents> found = folder.lists();
             for (Contents contents : found) {
                 for (Synced synced : contents.synced()) {
                     inherited.merge(synced.segment(), synced.offsets(), Ranges::plus);
@@ -95,9 +98,10 @@ public final class ReceiptFiles {
             List<Long> runs = found.stream()
                     .flatMap(contents -> contents.runsSinceEmpty().stream())
                     .toList();
-            // A disk only ever stops being new, so one file that says so is enough.
+            // A disk only ever stops being new, so one file that says so is enough. Logs are made after the lists. So
+            // logs alone are what a broker made again when its folder was emptied under it, and so are any data files.
             boolean isNew = found.isEmpty()
-                    ? store.isEmpty()
+                    ? store.isEmpty() || folder.hasLogs()
                     : found.stream()
                             .noneMatch(contents -> contents.runsSinceEmpty().isEmpty());
             if (isNew) {
@@ -162,7 +166,13 @@ public final class ReceiptFiles {
         busy = true;
         long unusedId = loop.random().nextLong();
         String name = NAMES.get(target);
-        CompletableFuture<Done> stored = worker.run(() -> rescueBlocks(disk, name, unusedId))
+        CompletableFuture<Done> stored = worker.run(() -> {
+                    // Opening would make an empty file, which says that the disk has lost nothing.
+                    if (!namesOn(disk).contains(name)) {
+                        disk.replace(name, encode(contents));
+                    }
+                    return rescueBlocks(disk, name, unusedId);
+                })
                 .thenCompose(rescued -> {
                     if (rescued) {
                         store.adopt(unusedId);
@@ -216,11 +226,10 @@ public final class ReceiptFiles {
     }
 
     /** Gives what each sound file says. Files that are all damaged still say that the disk is not an empty one. */
-    private List<Contents> load() throws IOException {
+    private Folder load() throws IOException {
         List<Contents> found = new ArrayList<>();
-        // The logs do not count, since a broker whose folder is emptied under it makes them again, with nothing in
-        // them.
-        List<String> lists = namesOn(disk).stream().filter(NAMES::contains).toList();
+        List<String> names = namesOn(disk);
+        List<String> lists = names.stream().filter(NAMES::contains).toList();
         for (String name : lists) {
             try (Disk.File file = disk.open(name)) {
                 byte[] bytes = soundBytes(file);
@@ -233,7 +242,7 @@ public final class ReceiptFiles {
                 }
             }
         }
-        return found.isEmpty() && !lists.isEmpty() ? List.of(Contents.NOTHING) : found;
+        return new Folder(found.isEmpty() && !lists.isEmpty() ? List.of(Contents.NOTHING) : found, names.size() > lists.size());
     }
 
     /** Returns null unless the file is a sound receipt. */
