@@ -246,7 +246,9 @@ class BrokerDamageTest {
         writtenWithoutC();
         SimDisk disk = scene.brokers.disk("A");
         disk.list().forEach(disk::loseFile);
-        scene.await("a list", () -> disk.list().contains("receipts-a") || disk.list().contains("receipts-b"));
+        scene.await(
+                "a list",
+                () -> disk.list().contains("receipts-a") || disk.list().contains("receipts-b"));
         restartWithEmptyDisk("B");
 
         assertTakeoverWaitsFor("a sound copy of offset 0");
@@ -265,7 +267,9 @@ class BrokerDamageTest {
             disk.losePowerAfter(-1);
             scene.brokers.restart("A", disk);
 
-            assertThat(scene.holding("A", SEGMENT).runsSinceEmpty()).as("step " + step).isNotEmpty();
+            assertThat(scene.holding("A", SEGMENT).runsSinceEmpty())
+                    .as("step " + step)
+                    .isNotEmpty();
         }
     }
 

@@ -66,7 +66,7 @@ public record Condition(
     /** Present while the producers and idempotency keys that a writer remembers leave no memory for more shards. */
     public static final String TABLES_FULL = "producer_tables_full";
 
-    /** Present while a writer's appends fail on every backend that shards may use. */
+    /** Present while a writer's appends fail on every backend that shards may use, or on one that a takeover would need. */
     public static final String CANNOT_APPEND = "cannot_append";
 
     /** Present while a node has failed for a while to read its bucket, or has refused it. */

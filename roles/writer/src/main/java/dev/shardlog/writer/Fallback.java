@@ -1,5 +1,6 @@
 package dev.shardlog.writer;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -17,10 +18,12 @@ import dev.shardlog.runtime.PeerHealth.Standing;
 import dev.shardlog.runtime.Timings;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -56,6 +59,10 @@ final class Fallback {
     private final Contacts contacts;
     private final PeerHealth<String> health;
     private final Map<String, Long> usualWaitsNs = new HashMap<>();
+
+    /** The backends that have passed no probe since this writer lost a shard that it could not write. No order clears them. */
+    private final Set<String> unproven = new HashSet<>();
+
     private long latestOrder;
 
     Fallback(Loop loop, Metadata metadata, Function<String, Backend> backends, OwnedShards shards, Contacts contacts) {
@@ -116,23 +123,48 @@ final class Fallback {
         return health.suspicions();
     }
 
-    /** Whether the last probe of every backend that shards may fall back to, or are bound for, has failed. */
-    boolean hasNowhereToWrite() {
+    /**
+     * Whether this writer should get no more shards: it has yet to show that it can append to a backend that takeovers need, or
+     * the last probe has failed of every backend that shards are on, are bound for or may fall back to.
+     */
+    boolean cannotAppend() {
+        if (unproven.isEmpty() && suspects().isEmpty()) {
+            return false;
+        }
         ClusterState state = metadata.state();
-        return !suspects().isEmpty()
-                && state.backends().values().stream()
+        return state.shards().stream().anyMatch(shard -> unproven.contains(shard.backend()))
+                || state.backends().values().stream()
                         .filter(spec -> standingOf(spec.name()) != Standing.SUSPECT)
                         .noneMatch(spec -> !spec.excluded()
                                 || state.shards().stream()
-                                        .anyMatch(shard -> shard.target().equals(spec.name())));
+                                        .anyMatch(shard -> shard.target().equals(spec.name())
+                                                || shard.backend().equals(spec.name())));
     }
 
-    /** A writer that loses a shard so stays unfit until it has passed a probe. */
+    /** A writer that loses a stranded shard, or one whose takeover hangs, stays unfit until it has passed a probe. */
     void gaveUp(OwnedShard shard) {
         ShardLog log = shard.writableLog();
-        if (log != null && shard.progress.isStranded()) {
+        boolean isStranded = log != null && shard.progress.isStranded();
+        if (log != null && isStranded) {
             suspect(log.segment().backend(), "has stopped answering");
         }
+        if (isStranded || (shard.log() == null && loop.hasElapsed(shard.gainedNs, timings.backendSilence()))) {
+            for (String backend : metadata.state().backends().keySet()) {
+                if (unproven.add(backend)) {
+                    prove(backend);
+                }
+            }
+        }
+    }
+
+    private void prove(String backend) {
+        loop.when(
+                loop.sleep(PROBE_GAP)
+                        .thenCompose(woken -> isRetired(backend)
+                                ? completedFuture(Duration.ZERO)
+                                : probe(backend, timings.backendSilence())),
+                took -> unproven.remove(backend),
+                failure -> prove(backend));
     }
 
     /** Call once a tick. */

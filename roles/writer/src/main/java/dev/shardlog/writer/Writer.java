@@ -213,7 +213,7 @@ public final class Writer {
         figures.put("overloaded_entries", intake.refusals());
         figures.put("idempotency_keys", intake.keys());
         figures.put("fallbacks", fallback.fallbacks());
-        if (fallback.hasNowhereToWrite()) {
+        if (fallback.cannotAppend()) {
             figures.put(Condition.CANNOT_APPEND, 1L);
         }
         contacts.report(figures);

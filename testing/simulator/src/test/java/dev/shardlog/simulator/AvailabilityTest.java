@@ -10,6 +10,7 @@ import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Detour;
+import dev.shardlog.runtime.Condition;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimBucket;
@@ -183,6 +184,65 @@ final class AvailabilityTest {
         scene.cluster.reboot(owner);
 
         assertEveryShardWrites(scene, "shards leave a writer whose seals are lost");
+    }
+
+    @Test
+    void andNoneComesBackToIt() {
+        Scene scene = withTwoWriters(4, BROKERS);
+        String owner = scene.owner(0);
+        Wires.Rule lost = loseAllButKnocks(scene, owner);
+        scene.cluster.reboot(owner);
+        scene.runMillis(8000);
+
+        assertGetsShardsOnlyOnceItWorks(scene, owner, lost);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aCanaryMakesNoWriterFitThatLosesItsAppends(boolean isExcluded, boolean canaryIsFirst) {
+        Scene scene = withTwoWriters(6, BROKERS);
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(OBJECTS, isExcluded)));
+        new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(200));
+        String owner = scene.owner(0);
+        List<Integer> canary = scene.clients.allShards().stream()
+                .filter(shard -> !scene.owner(shard).equals(owner))
+                .limit(1)
+                .toList();
+        if (canaryIsFirst) {
+            scene.world.await(scene.clients.order(OBJECTS, canary));
+        }
+        Wires.Rule lost = loseAllButKnocks(scene, owner);
+        scene.runMillis(3000);
+        if (!canaryIsFirst) {
+            scene.world.await(scene.clients.order(OBJECTS, canary));
+        }
+
+        assertGetsShardsOnlyOnceItWorks(scene, owner, lost);
+    }
+
+    private static void assertGetsShardsOnlyOnceItWorks(Scene scene, String writer, Wires.Rule lost) {
+        assertThat(scene.cluster.state().shards())
+                .noneMatch(shard -> shard.owner().equals(writer));
+        List<Integer> epochs = epochs(scene);
+        scene.runMillis(30_000);
+        assertThat(epochs(scene)).as("the epochs while its appends are lost").isEqualTo(epochs);
+        lost.lift();
+        scene.until(
+                "its share",
+                () -> scene.cluster.state().shards().stream()
+                        .anyMatch(shard -> shard.owner().equals(writer)));
+    }
+
+    @Test
+    void writersStayFitOnAFallbackThatIsThenExcluded() {
+        Scene scene = withTwoWriters(6, OBJECTS);
+        new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(200));
+        scene.cluster.node("object-log-1").kill();
+        scene.awaitSettled(BROKERS);
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
+        scene.runMillis(5000);
+
+        assertThat(scene.cluster.condition(scene.owner(0)).figures()).doesNotContainKey(Condition.CANNOT_APPEND);
     }
 
     @Test

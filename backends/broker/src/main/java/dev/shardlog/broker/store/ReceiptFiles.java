@@ -242,7 +242,8 @@ public final class ReceiptFiles {
                 }
             }
         }
-        return new Folder(found.isEmpty() && !lists.isEmpty() ? List.of(Contents.NOTHING) : found, names.size() > lists.size());
+        return new Folder(
+                found.isEmpty() && !lists.isEmpty() ? List.of(Contents.NOTHING) : found, names.size() > lists.size());
     }
 
     /** Returns null unless the file is a sound receipt. */
