@@ -1,6 +1,6 @@
 # hang-18: a drain filled its target
 
-**Open in part:** see "Left". **Found by** reading (a model), as a suspicion. It was reproduced in the simulator, and not on real processes.
+**Fixed,** within the limits under "Left". **Found by** reading (a model), as a suspicion. It was reproduced in the simulator, and not on real processes.
 
 **How it showed.** A drain of more history than its target had room for filled the target's disks. The shards there could not fall back either, since a drained backend is excluded.
 
@@ -14,10 +14,12 @@ A drain into a backend whose servers had been removed was accepted too, and wait
 The room now counts one copy for each node. `DrainRoom` also watches the copies under way, whatever was estimated: they may take an eighth of the remaining room each second, and end at an eighth of the most that the target has had.
 They only paused at first. A new tester showed that live writes then filled the rest, while the unfinished copies kept their room. They are now given up, and tried again after 10 minutes or with more room.
 
-**Tests.** `FreeSpaceTest`, `FullDiskTest.aDrainWaitsForRoomAndLeavesItsTargetWritable`, and the gateway's `PlansTest.aDrainThatCannotFitIsRefused`.
+Copies were also placed without regard to room, so two small brokers of five filled. A copy now avoids those with less than half the room of three others (`Backend.placeAvoiding`).
+
+**Tests.** `FreeSpaceTest`, `FullDiskTest.aDrainWaitsForRoomAndLeavesItsTargetWritable` and `aDrainFillsNoSmallBrokerWhileLargeOnesHaveRoom`, and the gateway's `PlansTest.aDrainThatCannotFitIsRefused`.
 
 **Cost.** A drain begins up to a second later. One that would have fitted only thanks to cleanup has to wait for that.
 
 **Left.** An outside bucket reports no room. A drain of segments with no recorded size is accepted and then waits, where one of known size is refused; the segments that it has finished stay, and may leave writes only an eighth of the room.
-Copies are placed without regard to room, so two small brokers of five can fill while writes continue on the others. No fix was tried for that; `aDrainFillsNoSmallBrokerWhileLargeOnesHaveRoom` is expected to fail.
+A copy never gives up a zone for room, so a zone that has only small brokers can still fill, as it does with live writes.
 Copies pause while the metadata does not answer.

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's handle on a cluster of at least three {@link Broker}s. */
@@ -56,6 +57,18 @@ public final class BrokerBackend implements Backend {
             placements.put(shard, choice);
         }
         return choice.placement();
+    }
+
+    @Override
+    public Optional<Placement> placeAvoiding(int shard, Set<String> avoided) {
+        List<Server> servers = peers.registry().servers();
+        return place(shard).map(usual -> Placements.choose(
+                        shard,
+                        peers.registry().rank(shard),
+                        servers,
+                        server -> isUsable(server) && !avoided.contains(server.name()))
+                .filter(other -> Placements.isAsSafe(other, usual, servers))
+                .orElse(usual));
     }
 
     @Override

@@ -48,6 +48,20 @@ final class Placements {
         return List.copyOf(holders.subList(staying.size(), holders.size()));
     }
 
+    /** Whether all of a placement's holders are written to, in as many zones as the other's. */
+    static boolean isAsSafe(Placement one, Placement other, List<Server> servers) {
+        return one.holders().stream().allMatch(holder -> holder.incarnation() != ABSENT)
+                && zonesOf(one, servers) >= zonesOf(other, servers);
+    }
+
+    private static long zonesOf(Placement placement, List<Server> servers) {
+        return servers.stream()
+                .filter(server -> placement.names(server.name()))
+                .map(Server::zone)
+                .distinct()
+                .count();
+    }
+
     /** Lines the brokers up by zone, and takes the one at the shard's rank in each third of the line. */
     private static List<Server> deal(double rank, List<Server> servers) {
         List<Server> line =

@@ -5,6 +5,7 @@ import static dev.shardlog.broker.Scene.between;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.Registry.Server;
@@ -48,6 +49,17 @@ class BrokerPlacementTest {
                 .boxed()
                 .flatMap(shard -> choose(shard, servers, usable).stream())
                 .collect(Collectors.groupingBy(Holder::name, Collectors.counting()));
+    }
+
+    /** Of four brokers in three zones, the first and the last share one. */
+    @ParameterizedTest
+    @CsvSource({"4, broker-0, true", "4, broker-1, false", "3, broker-0, false"})
+    void avoidingABrokerIsSafeOnlyIfItCostsNoCopyAndNoZone(int count, String avoided, boolean isSafe) {
+        List<Server> servers = servers(count, 3);
+        Placement usual = new Placement(choose(0, servers, server -> true));
+        Placement other = new Placement(choose(0, servers, server -> !server.name().equals(avoided)));
+
+        assertThat(Placements.isAsSafe(other, usual, servers)).isEqualTo(isSafe);
     }
 
     @ParameterizedTest

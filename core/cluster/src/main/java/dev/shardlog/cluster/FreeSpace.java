@@ -5,7 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,16 @@ public record FreeSpace(Map<String, Long> byNode) {
                 ? Optional.empty()
                 : Optional.of("%d MiB of room on '%s', which has %d"
                         .formatted(Math.ceilDiv(needed, 1 << 20), backend, free >> 20));
+    }
+
+    /** The nodes that have less than half the room of each of three others. */
+    public Set<String> cramped() {
+        return byNode.keySet().stream()
+                .filter(node -> byNode.values().stream()
+                                .filter(other -> other / 2 > byNode.getOrDefault(node, 0L))
+                                .count()
+                        >= COPIES)
+                .collect(Collectors.toSet());
     }
 
     /** About how much more log fits. A node holds one copy at most, so a large one does not make up for two that are small. */

@@ -4,6 +4,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's handle on one backend. It lives on the node's loop. */
@@ -14,6 +15,11 @@ public interface Backend {
      * owners are.
      */
     Optional<Placement> place(int shard);
+
+    /** As {@link #place}, and without these servers if that costs no copy and no zone. */
+    default Optional<Placement> placeAvoiding(int shard, Set<String> servers) {
+        return place(shard);
+    }
 
     Loglet loglet(SegmentId segment, Placement placement);
 

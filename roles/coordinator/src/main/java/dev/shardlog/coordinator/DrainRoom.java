@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -36,6 +37,7 @@ final class DrainRoom {
     private final Metadata metadata;
     private final Runnable onMeasured;
     private final Map<String, Target> targets = new TreeMap<>();
+    private final Map<String, Set<String>> cramped = new TreeMap<>();
     private long measuredNs;
 
     DrainRoom(Loop loop, Metadata metadata, Runnable onMeasured) {
@@ -53,6 +55,11 @@ final class DrainRoom {
     boolean allowsCopyTo(String backend) {
         Target target = targets.get(backend);
         return target != null && target.lacking().isEmpty();
+    }
+
+    /** The servers that new copies had better avoid. */
+    Set<String> crampedIn(String backend) {
+        return cramped.getOrDefault(backend, Set.of());
     }
 
     /** For all copies together: 0 if they must end, and a trickle while the room is not known. */
@@ -77,7 +84,10 @@ final class DrainRoom {
         if (!names.isEmpty()) {
             loop.detach(metadata.conditions().thenAccept(conditions -> {
                 measuredNs = loop.nowNs();
-                names.forEach(name -> targets.put(name, judge(name, conditions)));
+                for (String name : names) {
+                    targets.put(name, judge(name, conditions));
+                    cramped.put(name, FreeSpace.of(metadata.state(), conditions, name).cramped());
+                }
                 onMeasured.run();
             }));
         }

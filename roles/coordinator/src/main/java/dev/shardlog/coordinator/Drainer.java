@@ -112,7 +112,7 @@ final class Drainer {
 
     private void start(Segment segment, int copies, BackendSpec.Drain drain) {
         int shard = segment.id().shard();
-        Optional<Placement> placement = backends.apply(drain.to()).place(shard);
+        Optional<Placement> placement = backends.apply(drain.to()).placeAvoiding(shard, room.crampedIn(drain.to()));
         if (placement.isEmpty()) {
             trouble = "backend '" + drain.to() + "' to take a drain's copies";
         } else if (copying.add(shard)) {

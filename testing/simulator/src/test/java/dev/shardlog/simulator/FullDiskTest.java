@@ -12,7 +12,6 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -143,7 +142,6 @@ class FullDiskTest {
     }
 
     @Test
-    @KnownBug(id = "hang-18", failsWith = "the room on a small broker")
     void aDrainFillsNoSmallBrokerWhileLargeOnesHaveRoom() {
         Scene five = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 5, 1), OBJECTS);
         IntStream.range(0, 40).forEach(more -> five.world.await(write(five, 0, CAPACITY_BYTES / 30)));
@@ -164,5 +162,7 @@ class FullDiskTest {
                         .isPositive();
             }
         }
+        five.until("the drain's end", () -> !five.cluster.state().isInUse(OBJECTS));
+        assertThat(five.verify()).isPositive();
     }
 }
