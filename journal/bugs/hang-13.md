@@ -25,6 +25,20 @@ On busy cores the zone's cut has cost up to 2.8 s, and once 12 s, during which r
 A slow store is also left and rejoined again and again. One cause is mended: early second copies used up the credit, and left none for a batch that was really late (`Hedging.spend`).
 `StallTest.aSwitchToAStoreThatIsSlowFromItsFirstWriteDoesNotBounce` bounced in 7 of 60 seeds before and in none after; real stores were not tried. Slow metadata members pass the lead round.
 
+## What the cut-off writer's second consists of
+
+Later runs of `worst-day.json` on an idle machine gave 884, 989 and 1,089 ms. The simulator, in which work takes no time, gives these parts, in ms. It had 32 shards, 4 writers and S3's latency.
+
+| Step | Cut up to 100 ms after the order (24 runs) | Cut 450 or 600 ms after it, with the shards on objects (8 runs) |
+|---|---|---|
+| The verdict: 400 ms of silence, the writer's tick of 50, its heartbeat of 100 and the leader's tick of 25 | 454–568 | 562–677, since confirmations of earlier puts count as contact |
+| Seal, three reads in turn, and the link | 7–16 | 158–263 |
+| The client asks for routes every 20 ms, resends, and the first append is confirmed | 2–16 | 96–231 |
+| The longest wait | 457–583 | 803–1,057 |
+
+No step waits for an answer that is already known. The scenario cuts 100 ms after its order, so either its fault lands later than that, or about 400 ms go to work on cold code. No real run was traced to tell which.
+Two small waits remain possible. A client that learns of the move before the heir does is refused, and backs off once. And a takeover's read of an ended segment counts as bulk, so a busy service can put it off by 50 ms at a time.
+
 ## Lost appends
 
 The shard moved after 3 s without a release, and only to an heir whose figures showed writes. Those are up to 2 s old, so a shorter limit would have moved shards onto a backend that had just died; and an idle heir never qualified.
@@ -44,3 +58,7 @@ Health turns red after 1.1 s without a confirmation, not 3. A shard that is take
 
 **Left.** If appends are lost, only objects may be used, and no other writer owns a shard, the shard stays. An heir with no segment to spare cannot show that the bucket takes writes.
 `andToAnHeirWithNoShardWhenOnlyObjectsMayBeUsed` is expected to fail.
+
+One fix was built and dropped: count the heir's empty trial once every service has been ready for 5 s. It passed that test, and moved nothing while the bucket refused or held all puts, or was at its quota.
+But with two services, and a bucket that refused only data, the shard changed writers four times in a minute: a service is ready again once its one-byte probe is stored.
+A sound fix would compare the heir's empty trial with one by the owner, which takes a new request.

@@ -1,10 +1,13 @@
 # hang-16: two limits of the overload tests are missed
 
-**Open, and not tried,** since only speed work would close it, and no wait passes a promise. Found by restoring the limits that [test-3](test-3.md) lists.
+**Open.** Both causes are known, and only speed work would remove them. Found by restoring the limits that [test-3](test-3.md) lists.
 
 | Test | Limit | Simulated result | Cause |
 |---|---|---|---|
-| `BrokerOverloadTest.goodputHoldsFromTheMomentThatOneIsGone` | 85% of the best goodput, in the 5 s after one broker of three dies | 80% | The cut sends the backlog again. Over 10 s the limit holds |
-| `OverloadTest.noWaitPassesHalfASecondOnceTheOverloadIsOver` | No wait of 500 ms, from 5 s after twice the load | 548 ms | Probably the simulated bucket's slowest puts: the longest wait before the overload is 499 ms |
+| `BrokerOverloadTest.goodputHoldsFromTheMomentThatOneIsGone` | 85% of the best goodput, in the 5 s after one broker of three dies | 80% | The brokers are saturated, with 1.3 s of appends queued. The cut sends those again, behind their first copies, so the test's writers see nothing confirmed for 2.5 s. The full rate then returns |
+| `OverloadTest.noWaitPassesHalfASecondOnceTheOverloadIsOver` | No wait of 500 ms, from 5 s after twice the load | 548 ms | Not the overload. Every 6 s the services store a window and read it back, which saturates loops that are 20 times slower than real ones for half a second |
+
+The second was first blamed on the bucket's slowest puts. But waits of 400 to 510 ms come with each window when every put takes 80 ms and there has been no overload, and none passes 260 ms when work is free.
+Pacing the windows would spread that work. For the first, brokers would have to skip queued appends that a cut has made needless, or a new segment would have to take over the old one's blocks.
 
 Both are expected to fail. The looser forms stay beside them, to catch anything worse.

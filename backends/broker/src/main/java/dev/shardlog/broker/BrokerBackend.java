@@ -62,13 +62,14 @@ public final class BrokerBackend implements Backend {
     @Override
     public Optional<Placement> placeAvoiding(int shard, Set<String> avoided) {
         List<Server> servers = peers.registry().servers();
-        return place(shard).map(usual -> Placements.choose(
-                        shard,
-                        peers.registry().rank(shard),
-                        servers,
-                        server -> isUsable(server) && !avoided.contains(server.name()))
-                .filter(other -> Placements.isAsSafe(other, usual, servers))
-                .orElse(usual));
+        return place(shard)
+                .map(usual -> Placements.choose(
+                                shard,
+                                peers.registry().rank(shard),
+                                servers,
+                                server -> isUsable(server) && !avoided.contains(server.name()))
+                        .filter(other -> Placements.isAsSafe(other, usual, servers))
+                        .orElse(usual));
     }
 
     @Override

@@ -57,7 +57,8 @@ class BrokerPlacementTest {
     void avoidingABrokerIsSafeOnlyIfItCostsNoCopyAndNoZone(int count, String avoided, boolean isSafe) {
         List<Server> servers = servers(count, 3);
         Placement usual = new Placement(choose(0, servers, server -> true));
-        Placement other = new Placement(choose(0, servers, server -> !server.name().equals(avoided)));
+        Placement other =
+                new Placement(choose(0, servers, server -> !server.name().equals(avoided)));
 
         assertThat(Placements.isAsSafe(other, usual, servers)).isEqualTo(isSafe);
     }

@@ -86,7 +86,9 @@ final class DrainRoom {
                 measuredNs = loop.nowNs();
                 for (String name : names) {
                     targets.put(name, judge(name, conditions));
-                    cramped.put(name, FreeSpace.of(metadata.state(), conditions, name).cramped());
+                    cramped.put(
+                            name,
+                            FreeSpace.of(metadata.state(), conditions, name).cramped());
                 }
                 onMeasured.run();
             }));
