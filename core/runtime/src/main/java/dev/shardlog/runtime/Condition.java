@@ -69,6 +69,9 @@ public record Condition(
     /** Present while a writer's appends fail on every backend that shards may use, or on one that a takeover would need. */
     public static final String CANNOT_APPEND = "cannot_append";
 
+    /** Precedes the name of each backend that a writer does not trust, while it waits for nothing else. */
+    public static final String DISTRUSTS = "distrusts:";
+
     /** Present while a node has failed for a while to read its bucket, or has refused it. */
     public static final String BUCKET_UNREADABLE = "bucket_unreadable";
 

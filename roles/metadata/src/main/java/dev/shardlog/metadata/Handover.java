@@ -158,12 +158,12 @@ final class Handover {
                         || outreaches(heir, owner, shard.target(), timings.patientSilence())
                         || (isUnwritable
                                 && outlook.isGood(shard, heir.name())
-                                && needed.stream().anyMatch(backend -> canAppend(heir, backend)))
+                                && needed.stream().anyMatch(backend -> canAppend(heir, backend, needed)))
                         || (isStuck
                                 && outlook.hasMemory(heir.name())
                                 && needed.stream()
-                                        .anyMatch(backend ->
-                                                tried(owner, backend) == Outcome.FAILED && canAppend(heir, backend))));
+                                        .anyMatch(backend -> tried(owner, backend) == Outcome.FAILED
+                                                && canAppend(heir, backend, needed))));
     }
 
     private boolean reaches(Writer writer, String backend) {
@@ -186,10 +186,14 @@ final class Handover {
                 && (unbroken.compareTo(silence) >= 0 || unbroken.compareTo(timings.patientSilence()) >= 0);
     }
 
-    /** One needed backend is enough: a stuck owner has tried one that nobody else uses, and a ready writer suspects none. */
-    private boolean canAppend(Writer writer, String backend) {
+    /** One needed backend is enough: a stuck owner has tried one that nobody else uses, and the heir suspects none of them. */
+    private boolean canAppend(Writer writer, String backend, Set<String> needed) {
+        List<String> distrusted = state.backends().keySet().stream()
+                .filter(name -> writer.condition().figures().containsKey(Condition.DISTRUSTS + name))
+                .toList();
         return writer.trusted()
-                && writer.condition().ready()
+                && (writer.condition().ready()
+                        || (!distrusted.isEmpty() && distrusted.stream().noneMatch(needed::contains)))
                 && writer.contact(backend).unbroken().compareTo(timings.settling()) >= 0
                 && writer.condition().unwritable().isEmpty()
                 && tried(writer, backend) == Outcome.PASSED;

@@ -197,6 +197,7 @@ public final class Writer {
         List<OwnedShard> stuck = shards.all().stream()
                 .filter(shard -> shard.writableLog() == null)
                 .toList();
+        Map<String, Long> figures = new TreeMap<>(meters.figures());
         String waitingFor = "";
         if (!hasJoined(metadata.state())) {
             waitingFor = "the metadata store";
@@ -205,8 +206,8 @@ public final class Writer {
         } else if (!fallback.suspects().isEmpty()) {
             waitingFor = "backend " + String.join(" and ", fallback.suspects()) + " to answer for a while"
                     + (fallback.isAllowed() ? "; shards fall back meanwhile" : "; no other may be fallen back to");
+            fallback.suspects().forEach(backend -> figures.put(Condition.DISTRUSTS + backend, 1L));
         }
-        Map<String, Long> figures = new TreeMap<>(meters.figures());
         figures.put("shards", (long) shards.all().size());
         figures.put("released_writes", releasedWrites);
         figures.put("unreleased_bytes", intake.heldBytes());
