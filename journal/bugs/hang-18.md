@@ -14,6 +14,9 @@ A drain into a backend whose servers had been removed was accepted too, and wait
 The room now counts one copy for each node. `DrainRoom` also watches the copies under way, whatever was estimated: they may take an eighth of the remaining room each second, and end at an eighth of the most that the target has had.
 They only paused at first. A new tester showed that live writes then filled the rest, while the unfinished copies kept their room. They are now given up, and tried again after 10 minutes or with more room.
 
+Another tester restarted the one small broker of three, on real processes. The room seemed ten times larger while it was down, that counted as the most that the target had had, and the drain stopped for good.
+The most is now kept for each server, and only those that report now are counted (`aDrainGoesOnAfterItsSmallestBrokerHasBeenDown`).
+
 Copies were also placed without regard to room, so two small brokers of five filled. A copy now avoids those with less than half the room of three others (`Backend.placeAvoiding`).
 
 **Tests.** `FreeSpaceTest`, `FullDiskTest.aDrainWaitsForRoomAndLeavesItsTargetWritable` and `aDrainFillsNoSmallBrokerWhileLargeOnesHaveRoom`, and the gateway's `PlansTest.aDrainThatCannotFitIsRefused`.

@@ -119,7 +119,7 @@ public final class Coordinator {
                             ? Condition.STARTING
                             : new Condition(
                                     waitingFor(drainer),
-                                    Map.of(),
+                                    drainer.figures(),
                                     Stream.concat(mover.problems().stream(), pacer.problems().stream())
                                             .toList()));
         });

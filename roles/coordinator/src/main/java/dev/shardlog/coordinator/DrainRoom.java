@@ -1,5 +1,7 @@
 package dev.shardlog.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.FreeSpace;
 import dev.shardlog.cluster.Metadata;
@@ -12,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -28,19 +31,21 @@ final class DrainRoom {
     private static final Duration RETRY_AFTER = Duration.ofMinutes(10);
 
     /**
+     * @param mostByNode the most room that each server has had. One that is down must count neither now nor then
      * @param lacking why no copy may begin
      * @param overflowedNs when its copies were ended for want of room, for as long as they wait
      */
-    private record Target(long mostBytes, long bytesPerSecond, Optional<String> lacking, OptionalLong overflowedNs) {}
+    private record Target(
+            Map<String, Long> mostByNode, long bytesPerSecond, Optional<String> lacking, OptionalLong overflowedNs) {}
 
     private final Loop loop;
     private final Metadata metadata;
-    private final Runnable onMeasured;
+    private final Consumer<Map<String, Condition>> onMeasured;
     private final Map<String, Target> targets = new TreeMap<>();
     private final Map<String, Set<String>> cramped = new TreeMap<>();
     private long measuredNs;
 
-    DrainRoom(Loop loop, Metadata metadata, Runnable onMeasured) {
+    DrainRoom(Loop loop, Metadata metadata, Consumer<Map<String, Condition>> onMeasured) {
         this.loop = loop;
         this.metadata = metadata;
         this.onMeasured = onMeasured;
@@ -90,30 +95,41 @@ final class DrainRoom {
                             name,
                             FreeSpace.of(metadata.state(), conditions, name).cramped());
                 }
-                onMeasured.run();
+                onMeasured.accept(conditions);
             }));
         }
     }
 
     private Target judge(String backend, Map<String, Condition> conditions) {
-        Target before = targets.getOrDefault(backend, new Target(0, 0, Optional.empty(), OptionalLong.empty()));
-        Long free = FreeSpace.of(metadata.state(), conditions, backend).bytes();
+        Target before = targets.getOrDefault(backend, new Target(Map.of(), 0, Optional.empty(), OptionalLong.empty()));
+        FreeSpace space = FreeSpace.of(metadata.state(), conditions, backend);
+        Long free = space.bytes();
         if (free == null) {
-            return new Target(before.mostBytes(), Long.MAX_VALUE, Optional.empty(), before.overflowedNs());
+            return new Target(before.mostByNode(), Long.MAX_VALUE, Optional.empty(), before.overflowedNs());
         }
-        long most = Math.max(before.mostBytes(), free);
+        Map<String, Long> mostByNode = new TreeMap<>(before.mostByNode());
+        space.byNode().forEach((node, bytes) -> mostByNode.merge(node, bytes, Math::max));
+        long most = roomOf(space, mostByNode);
+        long mostBefore = roomOf(space, before.mostByNode());
         Optional<String> lacking = FreeSpace.lackingForDrains(metadata.state(), conditions, backend);
         boolean waits = before.overflowedNs().isPresent()
                 && !loop.hasElapsed(before.overflowedNs().getAsLong(), RETRY_AFTER)
-                && free - before.mostBytes() <= before.mostBytes() / PARTS;
+                && free - mostBefore <= mostBefore / PARTS;
         if ((!waits && free > most / PARTS) || (lacking.isEmpty() && knowsAllSizes(backend))) {
-            return new Target(most, Math.max(1, free / PARTS), lacking, OptionalLong.empty());
+            return new Target(mostByNode, Math.max(1, free / PARTS), lacking, OptionalLong.empty());
         }
         return new Target(
-                before.mostBytes(),
+                before.mostByNode(),
                 0,
                 Optional.of(lacking.orElse("more room on '" + backend + "', which its copies would have filled")),
                 waits ? before.overflowedNs() : OptionalLong.of(loop.nowNs()));
+    }
+
+    /** What the servers that are in {@code space} would hold with this much room each. */
+    private static long roomOf(FreeSpace space, Map<String, Long> byNode) {
+        Map<String, Long> same = new TreeMap<>();
+        space.byNode().keySet().forEach(node -> same.put(node, byNode.getOrDefault(node, 0L)));
+        return requireNonNull(new FreeSpace(same).bytes());
     }
 
     private boolean knowsAllSizes(String target) {

@@ -19,9 +19,9 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.MemoryQueue;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -38,11 +38,14 @@ final class Drainer {
 
     private final Loop loop;
     private final MemoryQueue memory;
-    private final String name;
+    private final DrainTurns turns;
     private final Metadata metadata;
     private final Function<String, Backend> backends;
     private final DrainRoom room;
-    private final Set<Integer> copying = new HashSet<>();
+
+    /** By shard, when its copy began. */
+    private final Map<Integer, Long> copying = new HashMap<>();
+
     private String trouble = "";
 
     /** Shards take turns, so that some whose copies keep failing hold up no others. */
@@ -51,10 +54,13 @@ final class Drainer {
     Drainer(Loop loop, String name, Metadata metadata, Function<String, Backend> backends) {
         this.loop = loop;
         this.memory = new MemoryQueue(loop, HELD_BYTES);
-        this.name = name;
+        this.turns = new DrainTurns(loop, name);
         this.metadata = metadata;
         this.backends = backends;
-        this.room = new DrainRoom(loop, metadata, this::run);
+        this.room = new DrainRoom(loop, metadata, conditions -> {
+            turns.hear(conditions);
+            run();
+        });
     }
 
     /** Ends the drain of a backend that holds nothing more, or that shards have been ordered back to. */
@@ -67,7 +73,8 @@ final class Drainer {
 
     void run() {
         ClusterState state = metadata.state();
-        if (room.isEmpty() || !isFirst()) {
+        if (room.isEmpty() || !turns.isMine(state)) {
+            turns.forgetFailures();
             return;
         }
         for (int turn = 0; turn < state.shards().size() && copying.size() < AT_ONCE; turn++) {
@@ -93,12 +100,8 @@ final class Drainer {
                 : "";
     }
 
-    /** Two coordinators that drain at once are safe, but would keep cancelling each other's copies. */
-    private boolean isFirst() {
-        return metadata.state().members(Role.COORDINATOR).stream()
-                .filter(Member::up)
-                .limit(1)
-                .anyMatch(first -> first.name().equals(name));
+    Map<String, Long> figures() {
+        return turns.figures();
     }
 
     /** The copies under way share the rate that the drain has now. It is 0 once the drain has ended, turned elsewhere or run out of room. */
@@ -115,7 +118,8 @@ final class Drainer {
         Optional<Placement> placement = backends.apply(drain.to()).placeAvoiding(shard, room.crampedIn(drain.to()));
         if (placement.isEmpty()) {
             trouble = "backend '" + drain.to() + "' to take a drain's copies";
-        } else if (copying.add(shard)) {
+            turns.failed(copying.values());
+        } else if (copying.putIfAbsent(shard, loop.nowNs()) == null) {
             Destination to = new Destination(drain.to(), placement.get());
             SegmentId id = Chain.copyId(shard, copies + 1);
             LongSupplier rate = () -> rateOfOneCopy(segment.backend(), drain.to());
@@ -125,6 +129,7 @@ final class Drainer {
                             .thenCompose(copied -> adopt(segment, id, to, to.placement())),
                     adopted -> {
                         trouble = "";
+                        turns.forgetFailures();
                         copying.remove(shard);
                         run();
                     },
@@ -134,6 +139,8 @@ final class Drainer {
                         if (room.bytesPerSecondTo(drain.to()) == 0) {
                             // Servers delete an unfinished copy only once the next has its number.
                             loop.detach(metadata.commit(new CopyCommand.BeginCopy(Chain.copyId(shard, copies + 2))));
+                        } else {
+                            turns.failed(copying.values());
                         }
                     });
         }

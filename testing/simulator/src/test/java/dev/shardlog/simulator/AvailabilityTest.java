@@ -4,6 +4,7 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.OrderCommand;
@@ -159,6 +160,37 @@ final class AvailabilityTest {
         scene.runMillis(10_000);
 
         assertThat(scene.owner(0)).as("the shard's owner").isNotEqualTo(owner);
+    }
+
+    @Test
+    void aWriterThatLosesItsAppendsLosesItsShardsWhileAnotherBackendIsDead() {
+        Scene scene = withTwoWriters(2, OBJECTS);
+        SteadyWrites writes = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(100));
+        scene.cluster.node("object-log-1").kill();
+        scene.awaitSettled(BROKERS);
+        scene.runMillis(6000);
+        writes.forgetWaits();
+        String owner = scene.owner(0);
+        loseAllButKnocks(scene, owner);
+        scene.runMillis(10_000);
+
+        assertThat(scene.owner(0)).as("the shard's owner").isNotEqualTo(owner);
+        assertThat(writes.longestWait(List.of(0))).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void aDrainGoesOnWhenOnlyTheFirstCoordinatorIsCutOffFromItsTarget() {
+        Scene scene = new Scene(2, OBJECTS);
+        scene.call(0).await();
+        scene.switchTo(BROKERS);
+        Partition.of(List.of("coordinator-1"), scene.cluster.names(Role.BROKER), true)
+                .impose(scene.cluster);
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
+
+        scene.world.runUntil(
+                Duration.ofMinutes(2),
+                "the drain's end",
+                () -> !scene.cluster.state().isInUse(OBJECTS));
     }
 
     @Test

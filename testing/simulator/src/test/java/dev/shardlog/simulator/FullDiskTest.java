@@ -142,6 +142,30 @@ class FullDiskTest {
     }
 
     @Test
+    void aDrainGoesOnAfterItsSmallestBrokerHasBeenDown() {
+        scene.switchTo(OBJECTS);
+        String owner = scene.owner(0);
+        Wires.Rule rolls = scene.holdLinksOf(owner);
+        IntStream.range(0, 40).forEach(more -> scene.world.await(write(0, WRITE_BYTES)));
+        scene.cluster.node(owner).kill();
+        scene.awaitTakeover(0, owner);
+        rolls.lift();
+        scene.cluster.reboot(owner);
+        scene.switchTo(BROKERS);
+        brokers.forEach(name -> scene.cluster.node(name).disk().setCapacity(20L * CAPACITY_BYTES));
+        scene.cluster.node("broker-3").disk().setCapacity(CAPACITY_BYTES);
+        scene.runMillis(3000);
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 2 * WRITE_BYTES)));
+        scene.runMillis(2000);
+        scene.cluster.node("broker-3").kill();
+        scene.runMillis(4000);
+        scene.cluster.reboot("broker-3");
+
+        scene.until("it is drained", () -> !scene.cluster.state().isInUse(OBJECTS));
+        assertThat(scene.verify()).isEqualTo(40);
+    }
+
+    @Test
     void aDrainFillsNoSmallBrokerWhileLargeOnesHaveRoom() {
         Scene five = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 5, 1), OBJECTS);
         IntStream.range(0, 40).forEach(more -> five.world.await(write(five, 0, CAPACITY_BYTES / 30)));
