@@ -66,6 +66,9 @@ final class CsvRows {
             String caveat = column.caveat();
             if (caveat != null && !documents.holdsId(column.name())) {
                 documents.note(caveat);
+            } else if (documents.holdsId(column.name()) && column.hasDecimalPoints()) {
+                documents.note("column '" + column.name()
+                        + "' has ids with decimal points, which are taken as typed: 1.0 and 1 are two ids");
             }
         }
         forEachDataRow(documents::skipRepeatedHeader, this::convert);
@@ -113,9 +116,11 @@ final class CsvRows {
 
     /** A spreadsheet's sum: a label, and otherwise only figures. It has gaps, or is the last row, since Total is also a brand. */
     private boolean isTotal(Row row) {
-        return TOTAL.matcher(row.cells().getFirst()).matches()
+        List<String> cells = row.cells().stream().dropWhile(String::isBlank).toList();
+        return !cells.isEmpty()
+                && TOTAL.matcher(cells.getFirst()).matches()
                 && (row.filled() < columns.size() || row.equals(last))
-                && row.cells().stream().skip(1).allMatch(cell -> cell.chars().noneMatch(Character::isLetter));
+                && cells.stream().skip(1).allMatch(cell -> cell.chars().noneMatch(Character::isLetter));
     }
 
     /** With a cell too many or too few, nobody can tell which value belongs to which column. */

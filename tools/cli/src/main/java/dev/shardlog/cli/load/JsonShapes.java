@@ -22,6 +22,10 @@ final class JsonShapes {
     private static final Set<String> ACTION_FIELDS = Set.of("_id", "_index", "_type", "routing", "_routing");
     private static final String SOURCE = "_source";
 
+    /** What a hit may have beside the names that start with an underscore. */
+    private static final Set<String> HIT_FIELDS =
+            Set.of("sort", "fields", "highlight", "matched_queries", "inner_hits", "found");
+
     /** What an API puts beside the list on each page. */
     private static final Pattern PAGING =
             Pattern.compile("(?i)_?((current|next|prev(ious)?|last|per|has|total|num)_?){0,2}"
@@ -53,6 +57,7 @@ final class JsonShapes {
     private @Nullable String firstIndex;
     private @Nullable Action action;
     private @Nullable JsonNode actionJustRead;
+    private boolean isStrayAction;
 
     JsonShapes(DocumentFile file, Shape shape, RowBuilder documents) {
         this.file = file;
@@ -109,6 +114,7 @@ final class JsonShapes {
 
     /** Reads the value that starts at the parser's token, and leaves the parser on its last token. */
     void read(JsonParser parser) {
+        isStrayAction = false;
         try (JsonGenerator out = documents.begin()) {
             if (parser.currentToken() != JsonToken.START_OBJECT) {
                 documents.spoil("it is not a JSON object");
@@ -134,6 +140,10 @@ final class JsonShapes {
 
     /** Ends the value that was just read. */
     void finish(long line) {
+        if (isStrayAction) {
+            throw new Unreadable("line " + line + " is an action of _bulk, but the file does not start with one,"
+                    + " so documents would lose their ids; mend its start, or remove that line");
+        }
         JsonNode read = actionJustRead;
         actionJustRead = null;
         action = null;
@@ -199,6 +209,10 @@ final class JsonShapes {
             JsonToken value = parser.nextToken();
             if (name.equals(SOURCE) && value == JsonToken.START_OBJECT && sources++ == 0) {
                 copyDocument(parser, out);
+            } else if (!name.startsWith("_") && !HIT_FIELDS.contains(name)) {
+                documents.spoil("the file holds search hits, whose '_source' is loaded, so '" + name
+                        + "' beside it would be lost");
+                parser.skipChildren();
             } else if (!value.isScalarValue() || value == JsonToken.VALUE_NULL) {
                 parser.skipChildren();
             } else if (name.equals(RowBuilder.RESERVED_ID)) {
@@ -247,13 +261,16 @@ final class JsonShapes {
                         name,
                         "it is an action of _bulk, "
                                 + (shape == Shape.BULK ? "where a document should be" : "unlike the first row"));
-                isAction = shape == Shape.BULK;
+                isAction = true;
             }
         }
+        isStrayAction = isAction && shape == Shape.PLAIN && names.size() == 1;
         if (wrappers.size() > 1) {
             wrappers.keySet().removeIf(name -> PAGING.matcher(name).matches());
         }
-        if (wrappers.size() == 1 && (isAction || !documents.hasId()) && isEnvelope(names, wrappers.keySet())) {
+        if (wrappers.size() == 1
+                && ((isAction && shape == Shape.BULK) || !documents.hasId())
+                && isEnvelope(names, wrappers.keySet())) {
             wrappers.values().forEach(documents::spoil);
         }
         out.writeEndObject();

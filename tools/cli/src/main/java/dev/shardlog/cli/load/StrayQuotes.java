@@ -47,19 +47,28 @@ final class StrayQuotes {
     /** Prose has commas, so with those the first line must count exactly, and most others to within one. With other delimiters, rows may be any length. */
     private boolean looksLikeRows(String cell, int column) {
         List<String> lines = List.of(cell.split("\n", -1));
-        if (cell.indexOf(delimiter) < 0 || delimiters(lines.getLast()) != column) {
-            return false;
-        }
         List<Long> between = lines.subList(1, lines.size() - 1).stream()
                 .filter(line -> !line.isBlank())
                 .map(this::delimiters)
                 .toList();
+        if (areWholeRows(between)) {
+            return true;
+        }
+        if (cell.indexOf(delimiter) < 0 || delimiters(lines.getLast()) != column) {
+            return false;
+        }
         long likeRows = between.stream()
                 .filter(count -> count > 0 && Math.abs(count - (columns - 1)) <= 1)
                 .count();
         return delimiter != ','
                 || (delimiters(lines.getFirst()) == columns - 1 - column
                         && (between.isEmpty() || 2 * likeRows > between.size()));
+    }
+
+    /** Too regular for prose, whatever the lines with the quotes look like: three lines and six delimiters, and four lines in five. */
+    private boolean areWholeRows(List<Long> counts) {
+        long whole = counts.stream().filter(count -> count == columns - 1).count();
+        return whole >= 3 && whole * (columns - 1) >= 6 && 5 * whole >= 4L * counts.size();
     }
 
     private long delimiters(String line) {

@@ -240,11 +240,7 @@ class DocumentFileTest {
                 "line 9: the file is in the format of _bulk",
                 "line 11: load does not take its action's 'pipeline'",
                 "line 12: the file ends");
-        assertStartWith(
-                read("f.json", "{'id':1}\n{'index':{'_id':'2'}}\n{'_id':'3','_source':{}}"),
-                "1 ",
-                "line 2: it is an action",
-                "line 3: it is a search hit");
+        assertStartWith(read("f.json", "{'id':1}\n{'_id':'3','_source':{}}"), "1 ", "line 2: it is a search hit");
     }
 
     @Test

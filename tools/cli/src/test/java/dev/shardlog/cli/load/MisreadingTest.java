@@ -442,4 +442,60 @@ class MisreadingTest implements RowSink {
                     .hasMessageContaining("--quotes text");
         }
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            POST _bulk/{'index':{'_id':'a'}}/{'n':1}                     | 2
+            {'index':{'_id':'a'}/{'n':1}/{'index':{'_id':'b'}}/{'n':2}   | 3
+            {'n':1}/{'create':{'_id':'b'}}/{'n':2}                       | 2
+            """)
+    void aBulkBodyThatStartsWronglyIsNotLoadedWithoutItsIds(String lines, int action) {
+        assertThatThrownBy(() -> read("f.ndjson", lines.replace('/', '\n')))
+                .hasMessageContaining("line " + action + " is an action of _bulk");
+    }
+
+    @Test
+    void aRowWithAnIdMayHaveAFieldThatIsNamedLikeAnAction() throws IOException {
+        read("f.jsonl", "{'id':1}\n{'id':2,'index':{'page':7}}");
+        assertThat(ids).containsExactly("1", "2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            , | 'Nordic shelf, pine,10 | TV 55',899
+            ; | 'Nordic shelf;10       | TV; 55';899
+            , | 'Nordic shelf,10       | TV,55'
+            """)
+    void aStrayQuoteIsFoundWhateverStandsBesideTheQuotes(String mark, String opening, String closing) {
+        String file = "id,title,price\n1,%s\n2,Pot,5\n3,Pan,6\n4,Lid,7\n5,%s\n6,Jar,8\n".replace(",", mark);
+        assertThatThrownBy(() -> read("f.csv", file.formatted(opening, closing)))
+                .hasMessageContaining("line 2 seems to swallow");
+    }
+
+    @Test
+    void proseOfSeveralLinesIsNoStrayQuote() throws IOException {
+        read("f.csv", "id,text,price\n1,'Oak desk\nWide, deep, low\nOiled, waxed\nRed, blue, green\nNew\nBuy it',5\n");
+        assertThat(ids).containsExactly("1");
+    }
+
+    @Test
+    void theLabelOfTotalsMayFollowEmptyCells() throws IOException {
+        read("f.csv", "sku,title,price\nA1,Pot,5\nA2,Total,6\n,Total,11\n");
+        assertThat(rows).hasSize(3).last().isEqualTo("line 4: it looks like a row of totals");
+        assertThat(ids).hasSize(2);
+    }
+
+    @Test
+    void fieldsBesideASourceAreNotDroppedInSilence() throws IOException {
+        read("f.jsonl", "{'title':'Pot','_source':{'feed':'a'}}\n{'_id':'b','_source':{},'sort':[1],'fields':{}}");
+        assertThat(ids).containsExactly("b");
+        assertThat(rows.getFirst()).contains("'title' beside it would be lost");
+    }
+
+    @Test
+    void idsThatWereSavedAsDecimalsGetANote() throws IOException {
+        read("f.csv", "id,title\n1.0,Pot\n2.0,Pan\n");
+        assertThat(ids).containsExactly("1.0", "2.0");
+        assertThat(notes).singleElement().asString().contains("1.0 and 1 are two ids");
+    }
 }
