@@ -25,7 +25,7 @@ A tester's reading found that a shard which had fallen back from full brokers to
 (`CleanupTest.soItDoesInAStoreThatIsTooFullForTheUploadsThatWait`, seen to fail first).
 
 **Quotas.** Ceph and MinIO refuse with 403 and 400, which did not count as full, so no shard cut to a checkpoint. In simulation 20 KB of room then freed none of 64 shards, and with those errors taken for a full store it freed all
-(`S3ErrorsTest`, `aBucketWithAQuotaNeedsOnlyALittleRoom`). No real store with a quota was tried.
+(`S3ErrorsTest`, whose cases all fail without those codes, and `aBucketWithAQuotaNeedsOnlyALittleRoom`). No real store with a quota was tried.
 
 ## What is left
 

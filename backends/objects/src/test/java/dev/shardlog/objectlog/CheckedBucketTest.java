@@ -150,6 +150,18 @@ class CheckedBucketTest {
     }
 
     @Test
+    void aNodeThatSleptThroughAMoveConfirmsNothingInTheBucketThatWasLeft() {
+        Bucket asleep = start("asleep", wrong);
+        putData(asleep, 1);
+        assertThat(problemsAfter(1, "asleep")).isEmpty();
+        running.remove("asleep");
+        right.objects().putAll(wrong.objects());
+        putData(start("moved", right), 2);
+
+        assertRefused(asleep.put("log/late", new byte[1]));
+    }
+
+    @Test
     void aNodeOnACopyDoesNotDisplaceOneThatRuns() {
         Bucket one = start("one", right);
         putData(one, 1);

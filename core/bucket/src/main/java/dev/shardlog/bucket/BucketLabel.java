@@ -38,6 +38,9 @@ final class BucketLabel {
     /** The id that was recorded when this run first looked, or empty if none was. */
     private @Nullable String inherited;
 
+    /** The key of the label that was last found. */
+    private String verified = "";
+
     private @Nullable CompletableFuture<Done> prepared;
 
     BucketLabel(Loop loop, Bucket bucket, BucketUse use, ProvedEndpoints endpoints) {
@@ -50,7 +53,12 @@ final class BucketLabel {
 
     /** Gives the label's key. It fails transiently while it cannot tell, and otherwise if the bucket is wrong. */
     CompletableFuture<String> verify() {
-        return recordedKey().thenCompose(label -> endpoints.find(label).thenApply(found -> label));
+        return recordedKey().thenCompose(label -> endpoints.find(label).thenApply(found -> verified = label));
+    }
+
+    /** Whether the recorded label is one that this run has found or stored. It asks the store nothing. */
+    CompletableFuture<Boolean> isKnown() {
+        return record.read().thenApply(id -> id.isEmpty() || id.get().equals(proposal) || verified.equals(PREFIX + id.get()));
     }
 
     /** Whether the bucket had no label when this run began, so that no earlier copy has one. */

@@ -127,8 +127,14 @@ public final class CheckedBucket implements Bucket {
         return ifProved(() -> key.startsWith(use.dataPrefix())
                 ? put.get()
                         .thenCombine(renewLabelOnce(), (stored, waited) -> stored)
+                        .thenCompose(stored -> orRetryLater(followLabel()))
                         .thenCompose(stored -> ifProved(Done::now))
                 : put.get());
+    }
+
+    /** Another node may have renewed the label in a copy while this one was paused or cut off. */
+    private CompletableFuture<Done> followLabel() {
+        return label.isKnown().thenCompose(known -> known ? Done.now() : verifyLabel().thenApply(key -> Done.DONE));
     }
 
     /**
