@@ -162,15 +162,34 @@ final class BucketScan {
         return recovery.thenCompose(done -> mayHideTail(segment).isEmpty() ? Done.now() : rereading.run())
                 .thenCompose(
                         done -> catalog.extents(segment).tail() < leastTail(segment) ? searching.run() : Done.now())
-                .thenApply(done -> provedTail(segment));
+                .thenCompose(done -> catalog.extents(segment).tail() < leastTail(segment)
+                        ? packedTail(segment)
+                        : completedFuture(0L))
+                .thenApply(packed -> provedTail(segment, packed));
+    }
+
+    /** Only ended segments are packed, but one is open again if the cluster has gone on from old metadata. */
+    private CompletableFuture<Long> packedTail(SegmentId segment) {
+        return reach(new PackFinder(store), segment, 0);
+    }
+
+    private CompletableFuture<Long> reach(PackFinder packs, SegmentId segment, long from) {
+        long offset = catalog.extents(segment).endOfStretch(from);
+        return packs.find(new ServiceMessages.ReadUploads(
+                        catalog.incarnation(), segment, offset, Long.MAX_VALUE, Integer.MAX_VALUE, false))
+                .thenCompose(range -> range.isEmpty()
+                        ? completedFuture(offset)
+                        : reach(packs, segment, range.get().next()));
     }
 
     /** The watermark bridges a gap, such as a lost window. The last block must be found, or the bucket may be an old copy. */
-    private long provedTail(SegmentId segment) {
+    private long provedTail(SegmentId segment, long packed) {
         long bridged = watermark.get().tail(segment, catalog.spans(segment));
-        long tail = catalog.extents(segment).covering(bridged - 1).isEmpty()
-                ? catalog.extents(segment).tail()
-                : bridged;
+        long tail = Math.max(
+                packed,
+                catalog.extents(segment).covering(bridged - 1).isEmpty()
+                        ? catalog.extents(segment).tail()
+                        : bridged);
         Optional<String> damage = mayHideTail(segment);
         if (damage.isPresent()) {
             throw Failure.unknown("the end of segment " + segment + " may lie in " + damage.get()
@@ -178,7 +197,8 @@ final class BucketScan {
         }
         if (tail < leastTail(segment)) {
             throw Failure.unknown("segment " + segment + " was stored up to " + leastTail(segment)
-                    + ", but the object store lacks the object with offset " + tail);
+                    + ", but the object store lacks the object with offset " + tail
+                    + "; if the cluster has gone on from old metadata, cleanup has deleted it since");
         }
         return tail;
     }

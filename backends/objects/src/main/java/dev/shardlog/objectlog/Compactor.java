@@ -98,7 +98,7 @@ final class Compactor {
         long nonce = loop.random().nextLong();
         return context.copier()
                 .run(() -> {
-                    drafts.forEach(draft -> draft.allocate(nonce));
+                    drafts.forEach(draft -> draft.allocate(catalog.incarnation(), nonce));
                     return ranges(drafts);
                 })
                 .thenCompose(ranges -> Futures.all(

@@ -78,10 +78,17 @@ final class Extents {
 
     /** The end of the prefix that has no gap. */
     long tail() {
-        for (Extent extent = best(knownTail); extent != null; extent = best(knownTail)) {
-            knownTail = extent.next();
-        }
+        knownTail = endOfStretch(knownTail);
         return knownTail;
+    }
+
+    /** The first offset from this one on that no run covers. */
+    long endOfStretch(long from) {
+        long end = from;
+        for (Extent extent = best(end); extent != null; extent = best(end)) {
+            end = extent.next();
+        }
+        return end;
     }
 
     Stream<Extent> beyondTail() {

@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
  * log/shared/INCARNATION/o-SEQUENCE     a shared object
  * log/shared/INCARNATION/d-FIRST-LAST   a directory: the tables of shared objects in that range of sequences
  * log/shared/INCARNATION/w-NUMBER       one object of a window. Blocks only move to later keys, so no listing skips them
- * log/packs/SHARD/STOP-START-NONCE      a pack; STOP and START are each EPOCH-NUMBER-OFFSET
+ * log/packs/SHARD/STOP-START-NONCE-INCARNATION
+ *                                       a pack; STOP and START are each EPOCH-NUMBER-OFFSET. Before 0.4.0 it named no incarnation
  * fences/INCARNATION                    never deleted
  * probe                                 put by a stalled service, to learn that the store is back
  * </pre>
@@ -31,8 +32,8 @@ final class Keys {
     private static final Pattern WINDOW = Pattern.compile(LOG + LONG + "/w-" + LONG);
     private static final Pattern DIRECTORY = Pattern.compile(LOG + LONG + "/d-" + LONG + "-" + LONG);
     private static final Pattern ANY_LOG = Pattern.compile(LOG + LONG + "/.*");
-    private static final Pattern PACK =
-            Pattern.compile(PACKS + INT + "/" + String.join("-", INT, INT, LONG, INT, INT, LONG, LONG));
+    private static final Pattern PACK = Pattern.compile(
+            PACKS + INT + "/" + String.join("-", INT, INT, LONG, INT, INT, LONG, LONG) + "(?:-" + LONG + ")?");
 
     private Keys() {}
 
@@ -40,7 +41,12 @@ final class Keys {
     record Directory(String key, long first, long last) {}
 
     /** A pack. It holds nothing before {@code offset} of {@code first}, nor from {@code next} of {@code last} on. */
-    record Pack(String key, SegmentId first, long offset, SegmentId last, long next) {
+    record Pack(String key, SegmentId first, long offset, SegmentId last, long next, OptionalLong incarnation) {
+        /** A cluster that goes on from old metadata uses segment ids again, but never incarnations. */
+        boolean mayBeOf(long wanted) {
+            return incarnation.orElse(wanted) == wanted;
+        }
+
         boolean mayHold(SegmentId segment, long at) {
             int fromFirst = segment.compareTo(first);
             int fromLast = segment.compareTo(last);
@@ -79,11 +85,12 @@ final class Keys {
     }
 
     /** The table's sequence is a nonce, since two services may pack the same range differently. */
-    static String pack(Table table) {
+    static String pack(Table table, long incarnation) {
         Table.Run first = table.runs().getFirst();
         Table.Run last = table.runs().getLast();
         return packs(last.segment().shard()) + point(last.segment(), last.next()) + "-"
-                + point(first.segment(), first.offset()) + "-" + HEX.toHexDigits(table.sequence());
+                + point(first.segment(), first.offset()) + "-" + HEX.toHexDigits(table.sequence()) + "-"
+                + HEX.toHexDigits(incarnation);
     }
 
     /** Sorts after the packs that stop at or before an offset, and before the others. */
@@ -121,7 +128,13 @@ final class Keys {
     static Optional<Pack> parsePack(String key) {
         Matcher match = PACK.matcher(key);
         return match.matches()
-                ? Optional.of(new Pack(key, segment(match, 5), number(match, 7), segment(match, 2), number(match, 4)))
+                ? Optional.of(new Pack(
+                        key,
+                        segment(match, 5),
+                        number(match, 7),
+                        segment(match, 2),
+                        number(match, 4),
+                        match.group(9) == null ? OptionalLong.empty() : OptionalLong.of(number(match, 9))))
                 : Optional.empty();
     }
 

@@ -63,11 +63,11 @@ final class PackDraft {
     }
 
     /** Ends the adding. */
-    void allocate(long nonce) {
+    void allocate(long incarnation, long nonce) {
         Table table = new Table(nonce, runs);
         tableBytes = table.bytes();
         contents = table.allocateObject();
-        key = Keys.pack(table);
+        key = Keys.pack(table, incarnation);
     }
 
     String key() {

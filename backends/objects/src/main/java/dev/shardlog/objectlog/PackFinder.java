@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
  * Finds packed blocks. The store's own key order is the index: one listing names the pack, and one read gets its table.
  */
 final class PackFinder {
+    private record Kept(Keys.Pack pack, Map<SegmentId, Extents> table) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(PackFinder.class);
     private static final int SHARDS_KEPT = 1024;
     private static final int PACKS_KEPT_PER_SHARD = 3;
@@ -30,7 +32,7 @@ final class PackFinder {
     private final BucketQueue store;
 
     /** The tables that were read last, since a reader mostly goes on in the same pack. */
-    private final LinkedHashMap<Integer, Deque<Map<SegmentId, Extents>>> tables = new LinkedHashMap<>(16, 0.75f, true);
+    private final LinkedHashMap<Integer, Deque<Kept>> tables = new LinkedHashMap<>(16, 0.75f, true);
 
     PackFinder(BucketQueue store) {
         this.store = store;
@@ -38,9 +40,9 @@ final class PackFinder {
 
     /** One range of one pack that covers the read's offset, or empty if no pack does. */
     CompletableFuture<Optional<Extent>> find(ServiceMessages.ReadUploads read) {
-        for (Map<SegmentId, Extents> table : tablesOf(read.segment().shard())) {
-            Optional<Extent> range = range(table, read);
-            if (range.isPresent()) {
+        for (Kept kept : tablesOf(read.segment().shard())) {
+            Optional<Extent> range = range(kept.table(), read);
+            if (range.isPresent() && kept.pack().mayBeOf(read.incarnation())) {
                 return completedFuture(range);
             }
         }
@@ -70,7 +72,7 @@ final class PackFinder {
     private static Stream<String> candidates(List<Bucket.Item> items, ServiceMessages.ReadUploads read) {
         return items.stream()
                 .flatMap(item -> Keys.parsePack(item.key()).stream())
-                .filter(pack -> pack.mayHold(read.segment(), read.offset()))
+                .filter(pack -> pack.mayBeOf(read.incarnation()) && pack.mayHold(read.segment(), read.offset()))
                 .map(Keys.Pack::key);
     }
 
@@ -104,15 +106,15 @@ final class PackFinder {
 
     private Map<SegmentId, Extents> keep(int shard, String key, Table table) {
         Map<SegmentId, Extents> bySegment = bySegment(key, table);
-        Deque<Map<SegmentId, Extents>> kept = tablesOf(shard);
-        kept.addFirst(bySegment);
+        Deque<Kept> kept = tablesOf(shard);
+        kept.addFirst(new Kept(Keys.parsePack(key).orElseThrow(), bySegment));
         if (kept.size() > PACKS_KEPT_PER_SHARD) {
             kept.removeLast();
         }
         return bySegment;
     }
 
-    private Deque<Map<SegmentId, Extents>> tablesOf(int shard) {
+    private Deque<Kept> tablesOf(int shard) {
         if (tables.size() > SHARDS_KEPT) {
             tables.pollFirstEntry();
         }

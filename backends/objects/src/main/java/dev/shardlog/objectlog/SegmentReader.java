@@ -117,6 +117,9 @@ final class SegmentReader {
     }
 
     private CompletableFuture<List<Block>> probe(ReadUploads read) {
+        if (context.registry().fate(read.segment()) instanceof Fate.Ended ended && read.offset() >= ended.length()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
         BlockSearch search = search(read.withMaxBytes(1));
         return search.run().whenComplete((blocks, error) -> search.release());
     }

@@ -62,6 +62,18 @@ class DamageTest {
     }
 
     @Test
+    void aReadBeyondWhatTurnsOutToBeTheEndIsNoLoss() {
+        Scene alone = new Scene(1, Tunings.SMALL);
+        TestAppender appender = alone.open(0);
+        alone.write(2, appender);
+        assertThatThrownBy(() -> alone.world.await(alone.loglet(appender).read(2, 3, 1000)))
+                .hasMessageContaining("lacks offset 2");
+        alone.end(appender);
+        alone.pass(5000);
+        assertThat(alone.registry.condition("log-0").problems()).isEmpty();
+    }
+
+    @Test
     void anyFlippedBitOfATableIsRepairedFromItsBlocks() {
         appender.appendBlocks(2); // So that one bit moves the end of its run, 3, onto the edge of a block.
         scene.write(1, appender, neighbour);

@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -86,14 +87,15 @@ class FormatTest {
             @ForAll long seed, @ForAll @IntRange(min = -1, max = 1) int beyond, @ForAll boolean sameSegment) {
         Table table = table(seed);
         Table.Run last = table.runs().getLast();
-        String key = Keys.pack(table);
+        String key = Keys.pack(table, ~seed);
         assertThat(Keys.parsePack(key))
                 .contains(new Keys.Pack(
                         key,
                         table.runs().getFirst().segment(),
                         table.runs().getFirst().offset(),
                         last.segment(),
-                        last.next()));
+                        last.next(),
+                        OptionalLong.of(~seed)));
 
         SegmentId segment = sameSegment ? last.segment() : segment(new SplittableRandom(~seed));
         int order = segment.compareTo(last.segment());

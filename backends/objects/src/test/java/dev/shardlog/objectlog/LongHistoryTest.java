@@ -103,7 +103,7 @@ class LongHistoryTest {
         private static String key(int pack) {
             int segment = pack / PACKS_PER_SEGMENT;
             SegmentId id = new SegmentId(segment / SEGMENTS, 1, segment % SEGMENTS);
-            return Keys.pack(table(id, (long) (pack % PACKS_PER_SEGMENT) * PACK_SPAN));
+            return Keys.pack(table(id, (long) (pack % PACKS_PER_SEGMENT) * PACK_SPAN), -1);
         }
 
         private static Table table(SegmentId id, long from) {

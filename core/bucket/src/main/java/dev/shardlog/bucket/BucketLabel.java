@@ -58,7 +58,8 @@ final class BucketLabel {
 
     /** Whether the recorded label is one that this run has found or stored. It asks the store nothing. */
     CompletableFuture<Boolean> isKnown() {
-        return record.read().thenApply(id -> id.isEmpty() || id.get().equals(proposal) || verified.equals(PREFIX + id.get()));
+        return record.read()
+                .thenApply(id -> id.isEmpty() || id.get().equals(proposal) || verified.equals(PREFIX + id.get()));
     }
 
     /** Whether the bucket had no label when this run began, so that no earlier copy has one. */

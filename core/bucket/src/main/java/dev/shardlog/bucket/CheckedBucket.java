@@ -134,7 +134,8 @@ public final class CheckedBucket implements Bucket {
 
     /** Another node may have renewed the label in a copy while this one was paused or cut off. */
     private CompletableFuture<Done> followLabel() {
-        return label.isKnown().thenCompose(known -> known ? Done.now() : verifyLabel().thenApply(key -> Done.DONE));
+        return label.isKnown()
+                .thenCompose(known -> known ? Done.now() : verifyLabel().thenApply(key -> Done.DONE));
     }
 
     /**

@@ -244,6 +244,15 @@ public final class SimCluster {
         seenVersions.remove(name);
     }
 
+    /** Takes the runbook's steps for going on from an old disk of a lone metadata member. */
+    public void goOnFrom(SimDisk old) {
+        names().forEach(name -> node(name).kill());
+        seenVersions.clear();
+        newest = ClusterState.UNCREATED;
+        names().forEach(name ->
+                start(name, roleOf(name) == Role.METADATA ? old : node(name).disk()));
+    }
+
     private String zoneOf(String name) {
         return zones.apply(name);
     }

@@ -23,13 +23,14 @@ public final class SteadyWrites {
     }
 
     private final World world;
+    private final SimNode node;
     private final List<Lane> lanes = new ArrayList<>();
     private boolean writing = true;
 
     /** Each shard gets one write in each {@code period}. */
     public SteadyWrites(SimCluster cluster, Clients clients, Duration period) {
         this.world = cluster.world();
-        SimNode node = world.start(PRODUCER);
+        this.node = world.start(PRODUCER);
         Router router = clients.router(node);
         for (int shard : clients.allShards()) {
             Lane lane = new Lane();
@@ -71,6 +72,10 @@ public final class SteadyWrites {
 
     public void forgetWaits() {
         lanes.forEach(lane -> lane.longestNs = 0);
+    }
+
+    public void kill() {
+        node.kill();
     }
 
     /** Stops writing, and waits for the last answers. */

@@ -16,6 +16,8 @@ import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -255,8 +257,17 @@ final class OldMetadataTest {
     }
 
     @Test
-    @KnownBug(id = "hang-34", failsWith = "the object store lacks the object")
     void anOperatorCanGoOnFromOldMetadataWhoseOpenSegmentHasBeenPacked() {
+        assertGoesOnFromAnOpenSegmentOnObjects(false);
+    }
+
+    @Test
+    @KnownBug(id = "hang-34", failsWith = "gone on from old metadata")
+    void orHasBeenCleanedUp() {
+        assertGoesOnFromAnOpenSegmentOnObjects(true);
+    }
+
+    private static void assertGoesOnFromAnOpenSegmentOnObjects(boolean cleanedUp) {
         World world = new World(1);
         SimCluster cluster =
                 new SimCluster(world, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 0, Duration.ofHours(1)), OBJECTS);
@@ -269,14 +280,69 @@ final class OldMetadataTest {
         world.await(clients.order(BROKERS, clients.allShards()));
         world.runFor(Duration.ofSeconds(30));
 
-        cluster.names().forEach(name -> cluster.node(name).kill());
+        if (cleanedUp) {
+            cluster.bucket().keys("log/packs/").forEach(cluster.bucket()::lose);
+        }
         cluster.node("operator").kill();
-        cluster.names().forEach(cluster::forgetSeenVersion);
-        cluster.names()
-                .forEach(name -> cluster.start(
-                        name, name.equals(FIRST) ? old : cluster.node(name).disk()));
+        cluster.goOnFrom(old);
         world.runFor(Duration.ofSeconds(20));
         assertThat(cluster.condition("writer-1").waitingFor()).isEmpty();
+
+        Map<Integer, Long> tails = new Clients(cluster).finish();
+        assertThat(tails.get(0)).as("the writes of the packed segment").isEqualTo(10);
+    }
+
+    @Test
+    void aPackOfTheLostHistoryIsNotReadInPlaceOfANewOne() {
+        assertReadsOnlyTheNewHistory(OBJECTS, 2);
+    }
+
+    @Test
+    @KnownBug(id = "loss-30", failsWith = "out of bounds for length 30")
+    void norAreItsBlocksOnBrokers() {
+        assertReadsOnlyTheNewHistory(BROKERS, 6);
+    }
+
+    /** Both histories take the same steps, so their segments get the same ids. The new one writes for 3 s. */
+    private static void assertReadsOnlyTheNewHistory(String backend, int lostSeconds) {
+        World world = new World(2);
+        SimCluster cluster =
+                new SimCluster(world, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 0, Duration.ofHours(1)), BROKERS);
+        cluster.awaitGreen();
+        SimDisk old = cluster.node(FIRST).disk().copy();
+        cluster.reboot("writer-1");
+        world.runFor(Duration.ofSeconds(3));
+        Clients lost = new Clients(cluster);
+        // The two histories must not make the same writes.
+        IntStream.range(0, 100).forEach(unsent -> lost.history().newWrite(-1, "unsent", 0));
+        writeAndLeave(cluster, lost, backend, lostSeconds);
+
+        cluster.node("operator").kill();
+        cluster.goOnFrom(old);
+        world.runFor(Duration.ofSeconds(10));
+        Clients clients = new Clients(cluster);
+        writeAndLeave(cluster, clients, backend, 3);
+        cluster.reboot("writer-1");
+        cluster.reboot("object-log-1");
+        world.runFor(Duration.ofSeconds(3));
+
+        Map<Integer, Long> tails = clients.finish();
+        SimConsumer checker = clients.consumer("checker", true);
+        checker.follow();
+        world.runUntil(Duration.ofMinutes(1), "everything is read", () -> checker.hasReached(tails));
+        clients.history().checkComplete(tails);
+    }
+
+    private static void writeAndLeave(SimCluster cluster, Clients clients, String backend, int seconds) {
+        World world = cluster.world();
+        world.await(clients.order(backend, clients.allShards()));
+        world.runFor(Duration.ofSeconds(3));
+        SteadyWrites writes = new SteadyWrites(cluster, clients, Duration.ofMillis(100));
+        world.runFor(Duration.ofSeconds(seconds));
+        writes.finish();
+        writes.kill();
+        world.await(clients.order(BROKERS, clients.allShards()));
+        world.runFor(Duration.ofSeconds(30));
     }
 
     private static void commit(SimCluster cluster, long from, long to) {
