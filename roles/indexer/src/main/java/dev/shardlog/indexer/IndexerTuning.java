@@ -57,6 +57,7 @@ public record IndexerTuning(
 
     /** @param aimBytes the size that the collector tries to keep the heap under */
     public static IndexerTuning forMachine(long heapBytes, long aimBytes, int cores) {
+        long idleBytes = Math.min(heapBytes / 10, IDLE_BYTES);
         return new IndexerTuning(
                 Duration.ofMillis(250),
                 Math.min(heapBytes / 12, 256 << 20),
@@ -64,9 +65,9 @@ public record IndexerTuning(
                 Math.clamp(cores / 2, 2, 16),
                 8 << 20,
                 SearchMemory.shareOf(heapBytes),
-                heapBytes * 7 / 10 - Math.min(heapBytes / 10, IDLE_BYTES),
+                heapBytes * 7 / 10 - idleBytes,
                 heapBytes * 3 / 10,
-                heapBytes / 3 * 2);
+                heapBytes / 3 * 2 - idleBytes);
     }
 
     /** Whether replaying from some positions to these tails takes longer than copying what the writes have changed. */

@@ -8,6 +8,7 @@ import dev.shardlog.cluster.LayoutCommand;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -264,6 +265,39 @@ class FieldMemoryTest {
         rig.world.runUntil(
                 Duration.ofMinutes(1), "no problem", () -> note(rig).problems().isEmpty());
         assertThat(rig.count("t-1", OAK)).isOne();
+    }
+
+    @Test
+    void mappingsTakeOfTheRoomForFields() {
+        FieldMemory fields = new FieldMemory(LITTLE_BYTES);
+        fields.noteMetadata(10_000);
+        assertThat(fields.freeFields()).isEqualTo(MOST_FIELDS);
+
+        fields.noteMetadata(100_000);
+        assertThat(fields.freeFields()).isEqualTo(MOST_FIELDS / 2);
+    }
+
+    @Test
+    @KnownBug(id = "crash-4", failsWith = "what waits after the restart")
+    void aRestartWithTheSameHeapSetsNothingMoreAside() {
+        Rig rig = start(1, LITTLE_BYTES);
+        for (int index = 0; index < 22; index++) {
+            rig.appendAll(writes(index, index + 1, "a", 50));
+            rig.world.runFor(Duration.ofSeconds(2));
+        }
+        String unused = IntStream.range(0, 1000)
+                .mapToObj(n -> "\"f" + n + "\":{\"type\":\"long\"}")
+                .collect(Collectors.joining(",", "{", "}"));
+        for (int index = 0; index < 16; index++) {
+            rig.create("empty-" + index, unused);
+        }
+        rig.awaitCleanup();
+        assertThat(note(rig).problems()).isEmpty();
+
+        rig.restart("indexer-1", rig.disks.get("indexer-1"));
+        rig.world.runFor(Duration.ofMinutes(1));
+
+        assertThat(note(rig).problems()).as("what waits after the restart").isEmpty();
     }
 
     @Test

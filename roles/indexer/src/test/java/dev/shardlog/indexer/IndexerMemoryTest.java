@@ -45,6 +45,16 @@ class IndexerMemoryTest {
         assertThat(tuning.poolBytes()).isLessThanOrEqualTo(HEAP * 2 / 3);
     }
 
+    /** The serial collector's old generation is two thirds of the heap. With more than that live, it does little but collect. */
+    @Test
+    void aFullPoolAndAnIdleNodeFitTheOldGenerationOfASmallHeap() {
+        long heap = 256 << 20;
+        long measuredIdleBytes = 21 << 20;
+
+        assertThat(IndexerTuning.forMachine(heap, heap, 4).poolBytes() + measuredIdleBytes)
+                .isLessThanOrEqualTo(heap * 2 / 3);
+    }
+
     /** Merges and requests' bodies do not wait for the pool, so only this would bound every load. */
     @Test
     @KnownBug(id = "crash-4", failsWith = "the limits together")

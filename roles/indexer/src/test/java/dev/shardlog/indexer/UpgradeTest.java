@@ -11,12 +11,15 @@ import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -146,6 +149,43 @@ class UpgradeTest {
         rig.world.runFor(Duration.ofMinutes(1));
         assertThat(rig.await(rig.client.digest(0)).get("agree").booleanValue()).isTrue();
         return rig;
+    }
+
+    @Test
+    @KnownBug(id = "crash-4", failsWith = "what the pool counts")
+    void filesThatAreComparedWithTheSnapshotCountTheirFields() throws IOException {
+        Rig rig = new Rig(1, 1, 2);
+        List<LogRecord> log = rig.log.getFirst();
+        rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
+        AtomicBoolean upgraded = new AtomicBoolean();
+        rig.bucket.refuse(call -> !upgraded.get());
+        int fields = 900;
+        String wide = IntStream.range(0, fields)
+                .mapToObj(n -> "\"f" + n + "\":\"oak\"")
+                .collect(Collectors.joining(",", "{", "}"));
+        List<String> names = List.of("indexer-1", "indexer-2");
+        for (String name : names) {
+            log.clear();
+            log.add(record(0, wide));
+            log.add(record(1, name.equals("indexer-1") ? "skipped" : "{}"));
+            saveAsOldRelease(rig, name);
+        }
+        names.forEach(name -> rig.commit(new ConsumerCommand.Pass(name, 0, Map.of(0, 2L))));
+        upgraded.set(true);
+        rig.restart("indexer-1", rig.disks.get("indexer-1"));
+        rig.world.runFor(Duration.ofSeconds(20));
+        rig.bucket.hold(call -> call.node().equals("indexer-2") && call.verb() == SimBucket.Verb.GET);
+
+        rig.restart("indexer-2", rig.disks.get("indexer-2"));
+        rig.world.runUntil(
+                Duration.ofMinutes(1),
+                "the comparison",
+                () -> rig.conditions.get("indexer-2").waitingFor().contains("downloading its snapshot"));
+        rig.world.runFor(Duration.ofSeconds(2));
+
+        assertThat(rig.tuning.poolBytes() - rig.indexers.get("indexer-2").heap().freeBytes())
+                .as("what the pool counts")
+                .isGreaterThan(rig.tuning.searchBytes() / 8 + 1_500L * fields);
     }
 
     private static void saveAsOldRelease(Rig rig, String name) throws IOException {
