@@ -58,20 +58,44 @@ The tester's guess, that a peer's segments took a merge's room, was not in that 
 | Decoded pages of the log | A tester saw 161,000 records on the heap during a join, one page for each shard. `Applier` keeps one page, or 8,192 records |
 
 **Tests.** `WarmUpTest.itHoldsLittleOfTheHeap`, and `RoundsTest.shardsThatEndRoundsEarlyDoNotAllKeepTheirDecodedPages`. In `FieldMemoryTest`, by counted bytes: `theMergesOfAllPartitionsShareTheRoomThatIsKeptForOne`, `aFollowerLeavesASegmentThatDoesNotFitWithItsLeader`, `aDocumentThatIsTooWideForTheHeapIsSetAside` and
-`aRestartWithASmallerHeapSetsAsideWhatNoLongerFits`. Six more seeds of `StoreModelTest` restart with room for only some fields. The mappings' share and the checkpoint's hold have no test.
+`aRestartWithASmallerHeapSetsAsideWhatNoLongerFits`. Six more seeds of `StoreModelTest` restart with room for only some fields. `mappingsTakeOfTheRoomForFields` has the mappings' share. The checkpoint's hold has no test.
 
 **On real processes.** Both indexers lived under that load with ZGC. One with 240,000 fields went from 2 GB to 256 MB, answered gets and a narrow index, and had every index back at 2 GB.
 
 **Cost.** Under that load 256 MB hold 63,000 fields where they held 84,000. Large heaps lose a few percent. Near the limit merges wait for each other. Speed was not measured.
+
+## A join in a small heap
+
+**How it showed.** A tester's join under heavy updates ran an indexer of 256 MB out of heap once, and another's stalled. The fixer joined four partitions of 150,000 documents under 25,000 changes a second, with the serial collector.
+In two runs the indexer did not die, but stalled: up to 211 MB were live, the old generation has 171, and full collections took most of its time. A dump of 189 MB had:
+
+| | MB | In the pool |
+|---|---|---|
+| Changing columns of two parents and the child, mostly new keywords | 61 | Yes |
+| Pending documents | 41 | Yes |
+| Changed rows, and pages of the log | About 25 | Yes |
+| Read buffers of about 90 segments | About 20 | No |
+| The idle node | About 21 | No |
+
+**Cause.** The pool alone was as large as the old generation, and a join under load fills it.
+
+**Fix, in part.** The idle node comes off the pool, as it does off the fields' budget. Test: `IndexerMemoryTest.aFullPoolAndAnIdleNodeFitTheOldGenerationOfASmallHeap`, which checks only the sum.
+In one run, on cores that tests shared and with 15% fewer writes, at most 188 MB were live, and full collections fell from 220 to 114. With or without it, the join was unfinished 70 s after the writes had stopped.
+
+**Wrong guess.** That new keywords are counted too low. Each has an array of three times its length, but all of that is counted.
+
+**Cost.** The pool is 26 MB smaller at 256 MB, and 32 MB from 320 MB up. So large requests get 429 sooner, above all beside many fields.
 
 ## Open
 
 The limits overlap by design, and add up to one and a half heaps. Making them fit would cut fields and changes to a third each, and ordinary indexes use little of either at once. Two testers, both models, judged the pool's tests
 less strict than that sum, so it stays, as `IndexerMemoryTest.anIndexersLimitsAddUpToLessThanItsHeap`, and is expected to fail. What can still happen:
 
-- **Seen, and not traced.** A tester's join under heavy updates ran an indexer of 256 MB out of heap once. The fixer's two runs lived, at up to 198 MB. With the decoded pages bounded, another tester's join of four partitions
-  was unfinished after 100 idle seconds, and its indexer did not answer the metadata. A heap that is nearly full would explain that.
+- **Seen.** A join under heavy updates still overfills the old generation of 256 MB at times, and is slow. Segments' read buffers are in no budget. The one death was not reproduced.
 - **Seen once.** Mappings that come after the fields are counted in full only at the next start. So with 126,000 such fields in 256 MB, 6 of 42 indexes were set aside after a restart with the same heap. That is the budget as meant, but late.
+  Test: `FieldMemoryTest.aRestartWithTheSameHeapSetsNothingMoreAside`. Letting the files open regardless would keep the heap overdrawn.
+- **In a test.** After an upgrade from 0.2.0, a replica that differs from the snapshot opens its files beside it, and their fields are not counted: `UpgradeTest.filesThatAreComparedWithTheSnapshotCountTheirFields`.
+  Counting them is one line, but by reading, a partition with over 45% of the fields' budget would then never have room for the snapshot.
 
 And, by reading:
 
