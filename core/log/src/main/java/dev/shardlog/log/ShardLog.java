@@ -126,6 +126,11 @@ public final class ShardLog {
         owner.needsAttention(this);
     }
 
+    /** Whether the entry has its position already. Unlike an offer, this leaves whoever waits for it waiting. */
+    public boolean holds(Entry entry) {
+        return producers.match(entry, now) instanceof ProducerTable.Resend;
+    }
+
     /** Logs a new entry, or answers a resend as its original is answered. With a {@code refusal}, only resends are taken. */
     public void offer(Entry entry, Waiter waiter, int place, @Nullable Verdict refusal) {
         require(isWritable(), "entries wait for the first link");

@@ -47,6 +47,9 @@ final class DueDrops {
                 .get(log.shard());
         Entry entry = Entry.of(log.shard(), List.of(drop));
         entry.number(Drops.producerOf(name, clearing), 1, 0);
+        if (log.holds(entry)) {
+            return true;
+        }
         // A refusal comes at once. Silence means that the drop has its position, and is not durable yet.
         List<Verdict> verdicts = new ArrayList<>();
         log.offer(entry, (place, verdict, position, timestamp) -> verdicts.add(verdict), 0, null);

@@ -9,6 +9,7 @@ import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Traffic;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
@@ -594,5 +595,33 @@ class NameChangesTest {
         CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
         http.sendTo(GATEWAY, route, body, "order-17", answer::complete);
         return world.await(answer);
+    }
+
+    @Test
+    void aDeletionUnderWritesCountsNoRefusalForAGuardToSee() {
+        Wires.Rule drops = holdDrops();
+        CompletableFuture<Http.Answer> deletion = send(GATEWAY, "DELETE /blue");
+        awaitClearing("blue");
+        world.runFor(Duration.ofMillis(20));
+        Wires.Rule blocks =
+                world.wires().hold(message -> !message.answer() && message.request() instanceof AppendBlocks);
+        drops.lift();
+        world.runFor(Duration.ofMillis(20));
+        CompletableFuture<List<Ack>> writes = write("blue", WRITES);
+        world.runFor(Duration.ofMillis(20));
+        blocks.lift();
+
+        long logged = 0;
+        for (int look = 0; look < 10; look++) {
+            world.runFor(MOMENT);
+            for (String writer : cluster.names(Role.WRITER)) {
+                Traffic seen = Traffic.of(cluster.condition(writer), BROKERS);
+                assertThat(seen.refused()).isZero();
+                logged += seen.writes();
+            }
+        }
+        assertThat(logged).isGreaterThanOrEqualTo(WRITES);
+        assertThat(world.await(writes)).hasSize(WRITES);
+        assertThat(world.await(deletion).status()).isEqualTo(200);
     }
 }
