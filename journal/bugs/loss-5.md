@@ -16,7 +16,7 @@ ended short and gave positions again, while green. Brokers that came back empty 
 | The bundled store's votes | The same mistake as Raft's. A node's standing, which carries the token that every vote needs, now says which node it is |
 | Appends, and all calls to an object-log service | They name an incarnation already |
 | Blocks that are read | Each names itself under its checksum |
-| A writer's tails, and `Sightings` | A writer answers only for what it owns or owned |
+| A writer's tails, and `TailProbe` | A writer answers only for what it owns or owned |
 | The five clocks | Not changed: one node at two sources' addresses votes twice, of the three votes that move the time |
 
 **A wrong start.** Refusing every address that was ever used would leave two nodes that swap addresses outside for good, and block replacing one of three brokers on its own machine.

@@ -13,7 +13,7 @@ An indexer that had applied the lost write then skipped the new one at its posit
 
 - Before it confirms an upload, a service tells every metadata member how far each segment is stored (`StoredTails`), beside the fence check that it made anyway. Members keep that in memory,
   and the leader records it up to four times a second (`TailWitness`). A sealer that finds less waits, and health says so.
-- A writer whose tail comes from a bucket also asks consumers' commits, the shard's indexers and the other writers (`Sightings`). Indexers are now asked after two lost brokers too.
+- A writer whose tail comes from a bucket also asks consumers' commits, the shard's indexers and the other writers (`TailProbe`). Indexers are now asked after two lost brokers too.
 - A replica that finds its positions given again is rebuilt (`UnbrokenLog`). At first only a running one could, since files named no epoch: one that restarted after the log had grown past it skipped writes.
   A note now keeps each shard's last two epochs (`AppliedEpochs`), so they go with snapshots, peers' files, splits and joins. A snapshot that has a lost write is marked as damaged. Files of 0.3.0 have no such note until their next write, and are compared with the tail.
 

@@ -24,7 +24,7 @@ The refusal for overload blamed "this token", also where it is the only one, or 
 - **The undo.** The writer stores the link, fences stores, and then stores cells. A reader loads cells, fences loads, and then loads the link. That pair of fences is enough on ARM too.
   A racing read gives nonsense only for documents that the patch replaces, and lengths from the pool are clamped. Bounds only widen. This is by reasoning: nothing was run on ARM.
 - **Fetched sources.** A hit's sequence number is its view's, and any later write changes the one that a get returns. Every share ends by being whole or having its sources.
-- The bounds of `Rivals` and `Peaks`, and the cuts of `TopHits`.
+- The bounds of `MaxScoreFilter` and `Peaks`, and the cuts of `TopHits`.
 
 ## Changed tests
 

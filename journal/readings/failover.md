@@ -1,6 +1,6 @@
 # Reading takeovers, handovers and the metadata's failover
 
-Read line by line at `5ddfd840`: `Chain`, `Takeover`, `ShardLog`, `LogState`, `Takeovers`, `Handover`, `Fitness`, `Dials`, `Fallback`, `Detours`, `DetourServer`,
+Read line by line at `5ddfd840`: `Chain`, `Takeover`, `ShardLog`, `LogState`, `Takeovers`, `Handover`, `Fitness`, `NodeProbes`, `Fallback`, `Detours`, `DetourServer`,
 `Heartbeats`, `FailureDetector`, `Forwarder`, `SharedRead`, `Consensus`, `RaftScheduler`, `MemberSeeker`, `Membership`, `Handshake` and `Peer`, and the model `shard.pml`.
 
 ## Found and mended
@@ -82,5 +82,5 @@ A mend needs a new transition, in which a writer that has released nothing over 
 | The watermark near unread objects | It only holds the watermark back in more cases |
 | `Trigger.hurryIfLone` | A round still serves only the calls made before it began. Only the gap changes |
 | `Timings.lateAppend` | It delays only the verdict "slow", not "has stopped answering" |
-| `Dials.answers` | It keeps a writer from being an heir for one `linkSilence`, and takes no shard from it |
+| `NodeProbes.answers` | It keeps a writer from being an heir for one `linkSilence`, and takes no shard from it |
 | The check of a writer cut off from all its clients | The old one could not be met without moving every shard. Each shard must still acknowledge within the same limit, and every try is still judged. It does not show that other gateways reach that writer's shards. Of concurrent acknowledgements, the one sent first dates the write, where the one answered first would be stricter |

@@ -1,6 +1,6 @@
 # Reading what the first readers wrote
 
-Read line by line at `8d9a005`: `BlockMask`, `FileScan`, `Lapses`, `AppendGuard`, `Sightings`, `Losses`, `Operators.note`, `BackendRegistry.replaceNote`,
+Read line by line at `8d9a005`: `BlockMask`, `FileScan`, `Lapses`, `AppendGuard`, `TailProbe`, `Losses`, `Operators.note`, `BackendRegistry.replaceNote`,
 `WatermarkRecord`, `Fetcher.soundBlocks`, and the indexer's `FieldMemory`, `BatchWidth`, `Compaction`, `WideMerges`, `Replica.index`, `Replay` and `Rewind`.
 
 ## Found and mended

@@ -311,7 +311,7 @@ final class Delivery {
             this.timer = loop.schedule(
                     Duration.ofNanos(Math.max(0, request.deadlineNs() - loop.nowNs())), () -> flow.fail(lateness()));
             for (Part part : parts) {
-                entries.add(flow.lane(loop, router, part.shard).addNumbered(part, producer, request.sequence()));
+                entries.add(flow.queue(loop, router, part.shard).addNumbered(part, producer, request.sequence()));
             }
         }
 

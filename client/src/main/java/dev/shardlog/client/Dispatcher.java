@@ -17,10 +17,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a producer's calls to its lanes, and takes them across a change of aliases. It lives on the loop.
+ * Gives a producer's calls to its queues, and takes them across a change of aliases. It lives on the loop.
  *
- * <p>When a name that the producer uses has changed, new calls are held until every lane is empty or was refused as stale.
- * What is left in the lanes then is not in the log and never will be, so it can be split again. The last call with a
+ * <p>When a name that the producer uses has changed, new calls are held until every queue is empty or was refused as stale.
+ * What is left in the queues then is not in the log and never will be, so it can be split again. The last call with a
  * logged write was made before the change was complete. So it and those before it stay with their old index, and the later
  * ones go to the new one, which keeps the producer's order.
  *
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * have no old index. They move, unless their new shard has later writes of the producer: then their call is refused.
  */
 final class Dispatcher implements Flow.Listener {
-    /** @param writes those that are in no lane, by place, each with the index that it was last resolved to */
+    /** @param writes those that are in no queue, by place, each with the index that it was last resolved to */
     private record Held(Submission submission, @Nullable Write[] writes) {}
 
     final Flow flow;
@@ -72,7 +72,7 @@ final class Dispatcher implements Flow.Listener {
     private void dispatch(List<Part> parts) {
         long nowNs = loop.nowNs();
         for (Part part : parts) {
-            flow.lane(loop, router, part.shard).add(part, nowNs);
+            flow.queue(loop, router, part.shard).add(part, nowNs);
         }
     }
 
@@ -167,7 +167,7 @@ final class Dispatcher implements Flow.Listener {
         }
     }
 
-    /** Returns false while some lane may still log an entry by the old aliases. */
+    /** Returns false while some queue may still log an entry by the old aliases. */
     private boolean adopt(Aliases latest) {
         if (latest.version() == flow.aliases.version()) {
             return true;
@@ -177,14 +177,14 @@ final class Dispatcher implements Flow.Listener {
                         .anyMatch(name -> !Objects.equals(
                                 flow.aliases.byName().get(name), latest.byName().get(name)));
         if (draining) {
-            if (!flow.lanes().stream().allMatch(ShardQueue::isDrained)) {
+            if (!flow.queues().stream().allMatch(ShardQueue::isDrained)) {
                 return false;
             }
-            flow.lanes().forEach(lane -> lane.takeBack(this::hold));
+            flow.queues().forEach(queue -> queue.takeBack(this::hold));
             draining = false;
         }
         flow.aliases = latest;
-        flow.lanes().forEach(ShardQueue::aliasesChanged);
+        flow.queues().forEach(ShardQueue::aliasesChanged);
         return true;
     }
 

@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The lanes of one producer. They fail together, so that no later write overtakes one that was given up. */
+/** The queues of one producer. They fail together, so that no later write overtakes one that was given up. */
 final class Flow {
-    /** Hears, on the loop, what becomes of the lanes. */
+    /** Hears, on the loop, what becomes of the queues. */
     interface Listener {
         /** An entry is in the log, with writes of this call and of no later one. */
         void logged(long call);
@@ -22,12 +22,12 @@ final class Flow {
         /** A writer has later aliases than {@link Flow#aliases}. By now the router has them too, if it could get them. */
         void stale();
 
-        /** While this is false, the lanes hold what they have. */
+        /** While this is false, the queues hold what they have. */
         default boolean maySend() {
             return true;
         }
 
-        /** Called after the lanes have failed their writes. */
+        /** Called after the queues have failed their writes. */
         void failed(Failure cause);
     }
 
@@ -37,10 +37,10 @@ final class Flow {
     /** Whether an overloaded shard is asked again. If not, it fails the flow. */
     final boolean waitsForRoom;
 
-    /** Those that every entry in its lanes is right for. */
+    /** Those that every entry in its queues is right for. */
     Aliases aliases;
 
-    private final Map<Integer, ShardQueue> lanes = new HashMap<>();
+    private final Map<Integer, ShardQueue> queues = new HashMap<>();
     private final AtomicLong attempts = new AtomicLong();
     private final AtomicLong audits = new AtomicLong();
     private volatile @Nullable Failure failure;
@@ -52,29 +52,29 @@ final class Flow {
         this.listener = listener;
     }
 
-    ShardQueue lane(Loop loop, Router router, int shard) {
-        ShardQueue lane = lanes.get(shard);
-        if (lane == null) {
-            lane = new ShardQueue(loop, router, this, shard);
-            lanes.put(shard, lane);
+    ShardQueue queue(Loop loop, Router router, int shard) {
+        ShardQueue queue = queues.get(shard);
+        if (queue == null) {
+            queue = new ShardQueue(loop, router, this, shard);
+            queues.put(shard, queue);
         }
-        return lane;
+        return queue;
     }
 
     /** Whether a shard has logged writes of this call, or of a later one. */
     boolean hasLoggedSince(int shard, long call) {
-        ShardQueue lane = lanes.get(shard);
-        return lane != null && lane.lastLoggedCall >= call;
+        ShardQueue queue = queues.get(shard);
+        return queue != null && queue.lastLoggedCall >= call;
     }
 
-    Collection<ShardQueue> lanes() {
-        return lanes.values();
+    Collection<ShardQueue> queues() {
+        return queues.values();
     }
 
     void fail(Failure cause) {
         if (failure == null) {
             failure = cause;
-            lanes.values().forEach(lane -> lane.abandon(cause));
+            queues.values().forEach(queue -> queue.abandon(cause));
             listener.failed(cause);
         }
     }

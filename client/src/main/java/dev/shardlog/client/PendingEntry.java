@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One entry of a lane, and the calls that wait for it. Until it is first sent, later calls join it. So a backlog is held,
+ * One entry of a queue, and the calls that wait for it. Until it is first sent, later calls join it. So a backlog is held,
  * sent, logged and answered in large pieces, and costs less for each write than a load that keeps up.
  */
 final class PendingEntry {

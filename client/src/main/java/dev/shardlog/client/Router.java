@@ -36,13 +36,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Sends every lane's entries to their shards' writers, one message for each writer at a time. It lives on a loop. */
+/** Sends every queue's entries to their shards' writers, one message for each writer at a time. It lives on a loop. */
 public final class Router {
     /** Under load, entries gather for this long. A lone one leaves at once. */
     private static final Duration LINGER = Duration.ofMillis(1);
 
-    /** After a round of this many lanes, the next gathers twice as long, which spares the writers half the messages. */
-    private static final int BUSY_LANES = 64;
+    /** After a round of this many queues, the next gathers twice as long, which spares the writers half the messages. */
+    private static final int BUSY_QUEUES = 64;
 
     /** How many of its timeouts a call stays open for. */
     private static final int LONGEST_TIMEOUTS = 4;
@@ -58,7 +58,7 @@ public final class Router {
     /** One message. Its entries share a writer, a timeout and a version of the aliases. */
     private final class Call {
         final Address writer;
-        final Window window;
+        final SendWindow window;
         final Duration timeout;
         final List<ShardQueue.Attempt> attempts = new ArrayList<>();
         final BitSet answered = new BitSet();
@@ -67,7 +67,7 @@ public final class Router {
         boolean settled = true;
         Loop.Timer timer = () -> {};
 
-        Call(Address writer, Window window, Duration timeout) {
+        Call(Address writer, SendWindow window, Duration timeout) {
             this.writer = writer;
             this.window = window;
             this.timeout = timeout;
@@ -78,7 +78,7 @@ public final class Router {
             attempt.shipment().sent();
             bytes += attempt.shipment().bytes();
             window.take(attempt);
-            Set<String> ending = attempt.lane().flow.aliases.ending();
+            Set<String> ending = attempt.queue().flow.aliases.ending();
             settled &= ending.isEmpty() || !attempt.shipment().entry().writesTo(ending::contains);
         }
 
@@ -112,8 +112,8 @@ public final class Router {
                     timeout.toNanos() + SENDING_NS_PER_BYTE * oldest.bytes - (loop.nowNs() - window.movedUpNs(sentNs));
             if (leftNs > 0) {
                 timer = loop.schedule(Duration.ofNanos(Math.min(leftNs, timeout.toNanos())), this::timeOut);
-                unanswered().forEach(attempt -> attempt.lane().checkPatience(this::lateness));
-                window.waiting().forEach(lane -> lane.checkPatience(this::lateness));
+                unanswered().forEach(attempt -> attempt.queue().checkPatience(this::lateness));
+                window.waiting().forEach(queue -> queue.checkPatience(this::lateness));
             } else {
                 finish(lateness());
             }
@@ -139,9 +139,9 @@ public final class Router {
                     } else if (open) {
                         release(attempt);
                     }
-                    attempt.lane().answered(attempt, verdict, answers.position(i), answers.timestamp(i));
+                    attempt.queue().answered(attempt, verdict, answers.position(i), answers.timestamp(i));
                     if (verdict == Verdict.STALE) {
-                        loop.after(catchUp(writer, attempt.aliases()), attempt.lane().flow.listener::stale);
+                        loop.after(catchUp(writer, attempt.aliases()), attempt.queue().flow.listener::stale);
                     }
                 }
             }
@@ -160,7 +160,7 @@ public final class Router {
             }
             for (ShardQueue.Attempt attempt : unanswered()) {
                 release(attempt);
-                attempt.lane().failed(attempt, failure);
+                attempt.queue().failed(attempt, failure);
             }
         }
 
@@ -189,7 +189,7 @@ public final class Router {
     private final ArrayDeque<ShardQueue> scheduled = new ArrayDeque<>();
     private final Set<ShardQueue> paused = new LinkedHashSet<>();
     private final Set<Call> calls = new LinkedHashSet<>();
-    private final Map<Address, Window> windows = new LinkedHashMap<>();
+    private final Map<Address, SendWindow> windows = new LinkedHashMap<>();
     private volatile Routes routes;
     private volatile Aliases aliases = Aliases.NONE;
     private CompletableFuture<Done> catchingUp = Done.now();
@@ -238,24 +238,24 @@ public final class Router {
         if (Arrays.equals(before.epochs(), latest.epochs()) || before.shards() == 0) {
             return;
         }
-        waitingLanes(shard -> before.epochs()[shard] != latest.epochs()[shard]).forEach(ShardQueue::startOver);
+        waitingQueues(shard -> before.epochs()[shard] != latest.epochs()[shard]).forEach(ShardQueue::startOver);
     }
 
     /** The way to a writer has changed, so what was sent the old way is lost. */
     private void resendTo(Address writer) {
         int place = routes.writers().indexOf(writer);
-        List<ShardQueue> lanes = waitingLanes(shard -> routes.owners()[shard] == place);
+        List<ShardQueue> queues = waitingQueues(shard -> routes.owners()[shard] == place);
         List.copyOf(calls).stream()
                 .filter(call -> call.writer.equals(writer))
                 .forEach(call -> call.finish(Failure.unknown(writer + " cannot be reached")));
-        lanes.forEach(ShardQueue::startOver);
+        queues.forEach(ShardQueue::startOver);
     }
 
-    private List<ShardQueue> waitingLanes(IntPredicate ofShard) {
+    private List<ShardQueue> waitingQueues(IntPredicate ofShard) {
         Set<ShardQueue> waiting = new LinkedHashSet<>(paused);
-        calls.forEach(call -> call.unanswered().forEach(attempt -> waiting.add(attempt.lane())));
+        calls.forEach(call -> call.unanswered().forEach(attempt -> waiting.add(attempt.queue())));
         windows.values().forEach(window -> waiting.addAll(window.waiting()));
-        return waiting.stream().filter(lane -> ofShard.test(lane.shard)).toList();
+        return waiting.stream().filter(queue -> ofShard.test(queue.shard)).toList();
     }
 
     /** Takes the metadata's aliases. Without this, it fetches them from the first writer that refuses its old ones. */
@@ -300,12 +300,12 @@ public final class Router {
 
     /** Completes once each shard's owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
     public CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs) {
-        RollCall.Question<Integer> question =
+        WriterPoll.Question<Integer> question =
                 (writer, shards) -> detours.call(writer, ending, loop.timings().writerLookup())
                         .thenApply(heard -> heard.epochs().entrySet().stream()
                                 .filter(owned -> owned.getValue() >= epochs[owned.getKey()])
                                 .collect(toMap(Map.Entry::getKey, Map.Entry::getValue)));
-        return new RollCall<>(loop, this::routes, allShards(), "its writer", question).run(deadlineNs);
+        return new WriterPoll<>(loop, this::routes, allShards(), "its writer", question).run(deadlineNs);
     }
 
     private BitSet allShards() {
@@ -317,7 +317,7 @@ public final class Router {
     /** By shard, from writers that know this version of the aliases. If one knew later ones, the router has them by then. */
     CompletableFuture<Map<Integer, LastEntries.Last>> inquire(
             ProducerId producer, BitSet asked, long version, long deadlineNs) {
-        RollCall.Question<LastEntries.Last> question = (writer, shards) -> detours.call(
+        WriterPoll.Question<LastEntries.Last> question = (writer, shards) -> detours.call(
                         writer,
                         new LastEntries(producer, shards),
                         loop.timings().writerLookup())
@@ -327,7 +327,7 @@ public final class Router {
                 .thenApply(answer -> answer.aliases() < version
                         ? Map.of()
                         : answer.shards().stream().collect(toMap(LastEntries.Last::shard, last -> last)));
-        return new RollCall<>(loop, this::routes, asked, "the aliases", question).run(deadlineNs);
+        return new WriterPoll<>(loop, this::routes, asked, "the aliases", question).run(deadlineNs);
     }
 
     /** Any thread may call. */
@@ -387,10 +387,10 @@ public final class Router {
                                 calls.iterator().next().sentNs, loop.timings().slowAnswer()));
     }
 
-    void schedule(ShardQueue lane) {
-        if (!lane.scheduled) {
-            lane.scheduled = true;
-            scheduled.addLast(lane);
+    void schedule(ShardQueue queue) {
+        if (!queue.scheduled) {
+            queue.scheduled = true;
+            scheduled.addLast(queue);
             // With nothing under way, the caller is most likely waiting for this answer before it sends more.
             if (calls.isEmpty()) {
                 flush.hurry();
@@ -399,49 +399,49 @@ public final class Router {
         }
     }
 
-    void paused(ShardQueue lane) {
-        paused.add(lane);
+    void paused(ShardQueue queue) {
+        paused.add(queue);
         lastPauseNs = loop.nowNs();
     }
 
-    void resumed(ShardQueue lane) {
-        paused.remove(lane);
-        schedule(lane);
+    void resumed(ShardQueue queue) {
+        paused.remove(queue);
+        schedule(queue);
     }
 
     private void flush() {
-        if (scheduled.size() >= BUSY_LANES) {
+        if (scheduled.size() >= BUSY_QUEUES) {
             flush.restFor(LINGER.multipliedBy(2));
         }
         Map<Target, Call> filling = new LinkedHashMap<>();
-        for (Window window : List.copyOf(windows.values())) {
-            for (ShardQueue lane = window.letIn(); lane != null; lane = window.letIn()) {
-                drain(lane, filling);
+        for (SendWindow window : List.copyOf(windows.values())) {
+            for (ShardQueue queue = window.letIn(); queue != null; queue = window.letIn()) {
+                drain(queue, filling);
             }
         }
         for (int remaining = scheduled.size(); remaining > 0; remaining--) {
-            ShardQueue lane = scheduled.removeFirst();
-            lane.scheduled = false;
-            drain(lane, filling);
+            ShardQueue queue = scheduled.removeFirst();
+            queue.scheduled = false;
+            drain(queue, filling);
         }
         filling.values().forEach(Call::send);
     }
 
-    private void drain(ShardQueue lane, Map<Target, Call> filling) {
+    private void drain(ShardQueue queue, Map<Target, Call> filling) {
         Routes current = routes;
-        int owner = current.owners()[lane.shard];
+        int owner = current.owners()[queue.shard];
         if (owner < 0) {
-            ShardQueue.Attempt attempt = lane.next();
+            ShardQueue.Attempt attempt = queue.next();
             if (attempt != null) {
-                lane.failed(attempt, Failure.retryable("shard " + lane.shard + " has no writer yet"));
+                queue.failed(attempt, Failure.retryable("shard " + queue.shard + " has no writer yet"));
             }
             return;
         }
         Address writer = current.writers().get(owner);
-        Window window = windows.computeIfAbsent(writer, unseen -> new Window(current.shards()));
-        Target target = new Target(owner, lane.flow.options.timeout(), lane.flow.aliases.version());
-        while (window.admits(lane)) {
-            ShardQueue.Attempt attempt = lane.next();
+        SendWindow window = windows.computeIfAbsent(writer, unseen -> new SendWindow(current.shards()));
+        Target target = new Target(owner, queue.flow.options.timeout(), queue.flow.aliases.version());
+        while (window.admits(queue)) {
+            ShardQueue.Attempt attempt = queue.next();
             if (attempt == null) {
                 return;
             }
@@ -452,8 +452,8 @@ public final class Router {
                 call.send();
             }
         }
-        if (lane.hasMore()) {
-            window.keepWaiting(lane, lane.oldestNs());
+        if (queue.hasMore()) {
+            window.keepWaiting(queue, queue.oldestNs());
         }
     }
 }

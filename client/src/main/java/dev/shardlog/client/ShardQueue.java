@@ -17,25 +17,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One producer's entries for one shard, in order. They are sent without waiting for answers. After a refusal or a
- * timeout the lane goes back to its oldest unanswered entry, and sends only that one until it is logged, so a shard in
+ * timeout the queue goes back to its oldest unanswered entry, and sends only that one until it is logged, so a shard in
  * trouble meets one resend for each producer rather than a storm.
  */
 final class ShardQueue {
-    /** A lane idle for this long takes a new id, because its shard may one day forget the old one. */
+    /** A queue idle for this long takes a new id, because its shard may one day forget the old one. */
     private static final Duration RENEW_AFTER = Duration.ofHours(1);
 
     /**
      * One sending of an entry.
      *
-     * @param round how often the lane had gone back by then; refusals from earlier rounds are old news
+     * @param round how often the queue had gone back by then; refusals from earlier rounds are old news
      * @param aliases the version that it is sent with
      */
-    record Attempt(ShardQueue lane, PendingEntry shipment, long sequence, int round, long aliases) {}
+    record Attempt(ShardQueue queue, PendingEntry shipment, long sequence, int round, long aliases) {}
 
     final int shard;
     final Flow flow;
 
-    /** Whether the router has this lane in its queue. */
+    /** Whether the router has this queue in its queue. */
     boolean scheduled;
 
     /** The number of the last call that it has logged writes of. */
@@ -73,7 +73,7 @@ final class ShardQueue {
         }
     }
 
-    /** Takes the only entry of a lane whose caller does the numbering, and sends one request at a time. */
+    /** Takes the only entry of a queue whose caller does the numbering, and sends one request at a time. */
     PendingEntry addNumbered(Part part, ProducerId id, long sequence) {
         producer = id;
         pipelined = false;
@@ -171,9 +171,9 @@ final class ShardQueue {
 
     /**
      * The shard has forgotten producers like this one, which may have logged sequences up to {@code lastDoubtful}. If this
-     * lane knows that none of its waiting entries is among those, it numbers them past that. It keeps its id, so the shard
+     * queue knows that none of its waiting entries is among those, it numbers them past that. It keeps its id, so the shard
      * takes no late copy with an old number as well. If no number is high enough, the old id is refused for good, and the
-     * lane takes another.
+     * queue takes another.
      */
     private void forgotten(Attempt attempt, long lastDoubtful) {
         PendingEntry oldest = attempt.shipment();
@@ -292,7 +292,7 @@ final class ShardQueue {
                 .orElse(null);
     }
 
-    /** Empties a lane that {@link #isDrained}, and frees the sequences that it had used for that. */
+    /** Empties a queue that {@link #isDrained}, and frees the sequences that it had used for that. */
     void takeBack(BiConsumer<Part, List<Write>> taker) {
         goBack();
         for (PendingEntry entry : unsent) {

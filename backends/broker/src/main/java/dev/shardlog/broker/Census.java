@@ -1,6 +1,6 @@
 package dev.shardlog.broker;
 
-import dev.shardlog.broker.store.Ranges;
+import dev.shardlog.broker.store.OffsetSet;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Linked;
 import dev.shardlog.loglet.Registry.Liveness;
@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param complete whether all that were asked have answered
  */
-record Census(Map<Holder, Ranges> held, boolean complete) {
+record Census(Map<Holder, OffsetSet> held, boolean complete) {
     /** Asks the holders. If one is retiring it asks everyone, since a takeover may have put a copy on a spare. */
     static CompletableFuture<Census> take(BrokerPeers peers, String self, Linked segment) {
         boolean everyone = peers.hasRetiring(segment.placement());
@@ -25,7 +25,7 @@ record Census(Map<Holder, Ranges> held, boolean complete) {
                 .filter(server -> segment.placement().names(server.name())
                         || (everyone && (server.liveness() == Liveness.UP || server.leaving())))
                 .toList();
-        Map<Holder, Ranges> held = new LinkedHashMap<>();
+        Map<Holder, OffsetSet> held = new LinkedHashMap<>();
         return Futures.all(asked.stream()
                         .map(server -> peers.holding(server.name(), segment.id())
                                 .thenAccept(holding -> {
@@ -37,8 +37,8 @@ record Census(Map<Holder, Ranges> held, boolean complete) {
                 .handle((all, silence) -> new Census(held, held.size() == asked.size()));
     }
 
-    Ranges anywhere() {
-        return held.values().stream().reduce(Ranges.NONE, Ranges::plus);
+    OffsetSet anywhere() {
+        return held.values().stream().reduce(OffsetSet.NONE, OffsetSet::plus);
     }
 
     List<Holder> holdersOf(long offset) {

@@ -1,6 +1,6 @@
 package dev.shardlog.broker;
 
-import dev.shardlog.broker.store.Ranges;
+import dev.shardlog.broker.store.OffsetSet;
 import dev.shardlog.loglet.Placement.Holder;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,7 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
     long tail() {
         return answers.values().stream()
                 .map(SealSegment.Holding::held)
-                .reduce(Ranges.NONE, Ranges::plus)
+                .reduce(OffsetSet.NONE, OffsetSet::plus)
                 .reachFrom(0);
     }
 
@@ -128,8 +128,8 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
     }
 
     /** The offsets below the tail that this broker alone is known to hold. */
-    Ranges onlyOn(Holder holder) {
-        Ranges alone = Ranges.of(0, tail());
+    OffsetSet onlyOn(Holder holder) {
+        OffsetSet alone = OffsetSet.of(0, tail());
         for (Map.Entry<Holder, SealSegment.Holding> other : answers.entrySet()) {
             if (!other.getKey().equals(holder)) {
                 alone = alone.minus(other.getValue().held());

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.broker.store.BlockStore;
-import dev.shardlog.broker.store.Ranges;
+import dev.shardlog.broker.store.OffsetSet;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement.Holder;
@@ -48,7 +48,7 @@ final class Refill {
     private final Set<SegmentId> resting = new HashSet<>();
 
     /** What this broker lacks, and no other had when they were last asked. */
-    private final Map<SegmentId, Ranges> gone = new TreeMap<>();
+    private final Map<SegmentId, OffsetSet> gone = new TreeMap<>();
 
     private String trouble = "";
     private boolean busy;
@@ -63,7 +63,7 @@ final class Refill {
     }
 
     /** An open segment has no known length, so only its damage can be mended. */
-    Ranges missing(Linked segment) {
+    OffsetSet missing(Linked segment) {
         return segment.fate() instanceof Fate.Ended(long length)
                 ? store.missingBelow(segment.id(), length)
                 : store.damaged(segment.id());
@@ -134,7 +134,7 @@ final class Refill {
     /** Gives the number of bytes copied. */
     private CompletableFuture<Integer> copySome(Linked segment) {
         SegmentId id = segment.id();
-        Ranges missing = missing(segment);
+        OffsetSet missing = missing(segment);
         if (missing.isEmpty()) {
             wanted.remove(id);
             return completedFuture(0);
@@ -142,7 +142,7 @@ final class Refill {
         List<Holder> others = segment.placement().holders().stream()
                 .filter(holder -> !holder.name().equals(self))
                 .toList();
-        Ranges.Span hole = anyOf(missing);
+        OffsetSet.Span hole = anyOf(missing);
         return memory.use(
                         () -> peers.read(others, new ReadBlocks(id, hole.from(), hole.to(), READ_BYTES))
                                 .exceptionallyCompose(error -> segment.fate() instanceof Fate.Ended
@@ -168,22 +168,22 @@ final class Refill {
     /** A block that nobody has must not keep those behind it from being copied. */
     private CompletableFuture<List<Block>> readWhatIsLeft(Linked segment, Failure first) {
         return Census.take(peers, self, segment).thenCompose(census -> {
-            Ranges missing = missing(segment);
-            Ranges nowhere = missing.minus(census.anywhere());
+            OffsetSet missing = missing(segment);
+            OffsetSet nowhere = missing.minus(census.anywhere());
             if (census.complete() && !nowhere.isEmpty() && wanted.containsKey(segment.id())) {
                 gone.put(segment.id(), nowhere);
             }
-            Ranges offered = missing.minus(nowhere);
+            OffsetSet offered = missing.minus(nowhere);
             if (offered.isEmpty()) {
                 throw first;
             }
-            Ranges.Span span = anyOf(offered);
+            OffsetSet.Span span = anyOf(offered);
             return peers.read(
                     census.holdersOf(span.from()), new ReadBlocks(segment.id(), span.from(), span.to(), READ_BYTES));
         });
     }
 
-    private Ranges.Span anyOf(Ranges offsets) {
+    private OffsetSet.Span anyOf(OffsetSet offsets) {
         return offsets.spans().get(loop.random().nextInt(offsets.spans().size()));
     }
 }

@@ -1,7 +1,7 @@
 package dev.shardlog.broker;
 
 import dev.shardlog.broker.store.BlockStore;
-import dev.shardlog.broker.store.Ranges;
+import dev.shardlog.broker.store.OffsetSet;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
@@ -29,7 +29,7 @@ final class RepairIntake {
 
     /** Completes once all of these blocks are synced here. */
     CompletableFuture<Done> store(byte[] joined) {
-        Map<SegmentId, Ranges> held = new HashMap<>();
+        Map<SegmentId, OffsetSet> held = new HashMap<>();
         List<CompletableFuture<Done>> awaited = new ArrayList<>();
         List<Block> fresh = new ArrayList<>();
         for (Block block : Block.split(joined)) {

@@ -1,6 +1,6 @@
 package dev.shardlog.broker;
 
-import dev.shardlog.broker.store.Ranges;
+import dev.shardlog.broker.store.OffsetSet;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
@@ -31,8 +31,8 @@ public record SealSegment(String broker, SegmentId segment, int absences) implem
      */
     public record Holding(
             long incarnation,
-            Ranges held,
-            Ranges damaged,
+            OffsetSet held,
+            OffsetSet damaged,
             boolean dead,
             List<Long> runsSinceEmpty,
             long unsureFrom,

@@ -1,6 +1,6 @@
 package dev.shardlog.broker;
 
-import dev.shardlog.broker.store.Ranges;
+import dev.shardlog.broker.store.OffsetSet;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.SegmentId;
@@ -20,7 +20,7 @@ final class TailRepair {
     private static final int STEP_BYTES = 1 << 20;
 
     /** A lossy network leaves many small holes, and one lost message must not hold up the filling of all the others. */
-    private static final int LANES = 16;
+    private static final int WORKERS = 16;
 
     /** A read or a copy that has had no answer yet. */
     private record Call(CompletableFuture<?> answer, RepairPace pace, Duration patience) {}
@@ -77,15 +77,15 @@ final class TailRepair {
 
     /** Fails transiently if a broker does. What was copied by then stays, so the next attempt has less to do. */
     CompletableFuture<Done> run() {
-        List<CompletableFuture<Done>> lanes = new ArrayList<>(Collections.nCopies(LANES, Done.now()));
+        List<CompletableFuture<Done>> workers = new ArrayList<>(Collections.nCopies(WORKERS, Done.now()));
         int turn = 0;
         for (Holder source : evidence.answers().keySet()) {
-            for (Ranges.Span span : evidence.onlyOn(source).spans()) {
-                int lane = turn++ % LANES;
-                lanes.set(lane, lanes.get(lane).thenCompose(done -> copy(source, span.from(), span.to())));
+            for (OffsetSet.Span span : evidence.onlyOn(source).spans()) {
+                int worker = turn++ % WORKERS;
+                workers.set(worker, workers.get(worker).thenCompose(done -> copy(source, span.from(), span.to())));
             }
         }
-        return Futures.all(lanes).thenApply(all -> Done.DONE);
+        return Futures.all(workers).thenApply(all -> Done.DONE);
     }
 
     private CompletableFuture<Done> copy(Holder source, long from, long to) {

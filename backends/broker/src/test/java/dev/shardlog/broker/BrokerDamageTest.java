@@ -5,7 +5,7 @@ import static dev.shardlog.broker.Scene.between;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shardlog.broker.store.Ranges;
+import dev.shardlog.broker.store.OffsetSet;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Disk;
@@ -404,7 +404,7 @@ class BrokerDamageTest {
         scene.damage("A", block(writer, blocks - 1));
         scene.brokers.losePowerAndRestart("A");
 
-        assertThat(scene.holding("A", SEGMENT).damaged()).isEqualTo(Ranges.of(blocks - 1, blocks));
+        assertThat(scene.holding("A", SEGMENT).damaged()).isEqualTo(OffsetSet.of(blocks - 1, blocks));
     }
 
     @Test
@@ -427,7 +427,7 @@ class BrokerDamageTest {
 
         for (String name : scene.brokers.names()) {
             assertThat(scene.holding(name, SEGMENT).held())
-                    .isEqualTo(Ranges.of(0, 30).minus(Ranges.of(10, 11)));
+                    .isEqualTo(OffsetSet.of(0, 30).minus(OffsetSet.of(10, 11)));
             assertThat(scene.registry.condition(name).problems())
                     .contains("no broker has a sound copy of offset 10 of segment 0-1-0");
         }

@@ -6,7 +6,7 @@ import static dev.shardlog.broker.Scene.sent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shardlog.broker.store.Ranges;
+import dev.shardlog.broker.store.OffsetSet;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Registry.Liveness;
@@ -106,7 +106,7 @@ class BrokerSealTest {
     void aBlockBeyondTheRecordedEndIsNeverRead() {
         scene.appendExceptTo(writer, "AB");
         scene.registry.end(SEGMENT, 3);
-        assertThat(scene.holding("C", SEGMENT).held()).isEqualTo(Ranges.of(0, 4));
+        assertThat(scene.holding("C", SEGMENT).held()).isEqualTo(OffsetSet.of(0, 4));
         scene.assertHolds("C", writer, 3);
     }
 
@@ -305,7 +305,7 @@ class BrokerSealTest {
         successor.appendBlocks(1);
         scene.await("the successor goes on", successor::allDurable);
         scene.assertReadable(successor, 6);
-        assertThat(scene.holding("A", SEGMENT).held()).isEqualTo(Ranges.of(0, 3));
+        assertThat(scene.holding("A", SEGMENT).held()).isEqualTo(OffsetSet.of(0, 3));
     }
 
     @Test
@@ -329,7 +329,7 @@ class BrokerSealTest {
                     .toList()));
             assertThat(scene.placesOf("C", Block.split(blocks).getFirst())).hasSize(1);
         }
-        assertThat(scene.holding("C", SEGMENT).held()).isEqualTo(Ranges.of(0, 4));
+        assertThat(scene.holding("C", SEGMENT).held()).isEqualTo(OffsetSet.of(0, 4));
     }
 
     private void assertRepairedOnce(Duration step) {

@@ -4,7 +4,7 @@ import static dev.shardlog.broker.Scene.SEGMENT;
 import static dev.shardlog.broker.Scene.between;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.broker.store.Ranges;
+import dev.shardlog.broker.store.OffsetSet;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
@@ -131,9 +131,9 @@ class BrokerUpkeepTest {
         scene.runMillis(5000);
 
         assertThat(scene.figure("A", "damaged_files_found")).isEqualTo(1);
-        assertThat(scene.holding("A", SEGMENT).held()).isEqualTo(Ranges.of(1, 2));
+        assertThat(scene.holding("A", SEGMENT).held()).isEqualTo(OffsetSet.of(1, 2));
         assertThat(scene.figure("B", "damaged_files_found")).isZero();
-        assertThat(scene.holding("B", SEGMENT).held()).isEqualTo(Ranges.of(0, 1));
+        assertThat(scene.holding("B", SEGMENT).held()).isEqualTo(OffsetSet.of(0, 1));
     }
 
     @Test
@@ -263,7 +263,7 @@ class BrokerUpkeepTest {
 
         for (SimDisk afterPowerLoss : Stream.generate(disk::copy).limit(10).toList()) {
             scene.brokers.restart("A", afterPowerLoss);
-            assertThat(scene.holding("A", SEGMENT).held()).isEqualTo(Ranges.of(0, 2));
+            assertThat(scene.holding("A", SEGMENT).held()).isEqualTo(OffsetSet.of(0, 2));
         }
     }
 

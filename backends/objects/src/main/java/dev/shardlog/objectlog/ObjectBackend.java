@@ -9,10 +9,14 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
-import dev.shardlog.objectlog.ServiceMessages.SealUploads;
-import dev.shardlog.objectlog.ServiceMessages.Tail;
-import dev.shardlog.objectlog.ServiceMessages.UploadInReserve;
+import dev.shardlog.objectlog.client.ServiceHealth;
+import dev.shardlog.objectlog.client.ServiceLink;
+import dev.shardlog.objectlog.service.RecoveryOwners;
+import dev.shardlog.objectlog.service.ServiceMessages;
+import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
+import dev.shardlog.objectlog.service.ServiceMessages.SealUploads;
+import dev.shardlog.objectlog.service.ServiceMessages.Tail;
+import dev.shardlog.objectlog.service.ServiceMessages.UploadInReserve;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -101,7 +105,7 @@ public final class ObjectBackend implements Backend {
                         server.address(),
                         new UploadInReserve(holder.incarnation(), segment, Block.join(blocks)),
                         loop.timings().storeRead()))
-                .orElseGet(() -> failedFuture(UploadIntake.over()));
+                .orElseGet(() -> failedFuture(ServiceMessages.over()));
     }
 
     private List<Registry.Server> those(Predicate<ServiceLink> test) {

@@ -6,14 +6,29 @@ import dev.shardlog.bucket.Bucket;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.objectlog.ServiceMessages.ProbeUploader;
-import dev.shardlog.objectlog.ServiceMessages.Progress;
-import dev.shardlog.objectlog.ServiceMessages.Pulse;
-import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
-import dev.shardlog.objectlog.ServiceMessages.SealUploads;
-import dev.shardlog.objectlog.ServiceMessages.Tail;
-import dev.shardlog.objectlog.ServiceMessages.UploadBlocks;
-import dev.shardlog.objectlog.ServiceMessages.UploadInReserve;
+import dev.shardlog.objectlog.catalog.BucketScans;
+import dev.shardlog.objectlog.catalog.Fences;
+import dev.shardlog.objectlog.catalog.PackFinder;
+import dev.shardlog.objectlog.catalog.SealRelay;
+import dev.shardlog.objectlog.catalog.Standby;
+import dev.shardlog.objectlog.cleanup.Cleaner;
+import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.objectlog.read.Fetcher;
+import dev.shardlog.objectlog.read.LostObjects;
+import dev.shardlog.objectlog.read.SegmentReader;
+import dev.shardlog.objectlog.service.BucketQueue;
+import dev.shardlog.objectlog.service.ObjectTuning;
+import dev.shardlog.objectlog.service.ServiceContext;
+import dev.shardlog.objectlog.service.ServiceMessages;
+import dev.shardlog.objectlog.service.ServiceMessages.ProbeUploader;
+import dev.shardlog.objectlog.service.ServiceMessages.Progress;
+import dev.shardlog.objectlog.service.ServiceMessages.Pulse;
+import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
+import dev.shardlog.objectlog.service.ServiceMessages.SealUploads;
+import dev.shardlog.objectlog.service.ServiceMessages.Tail;
+import dev.shardlog.objectlog.service.ServiceMessages.UploadBlocks;
+import dev.shardlog.objectlog.service.ServiceMessages.UploadInReserve;
+import dev.shardlog.objectlog.upload.UploadIntake;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -46,7 +61,7 @@ public final class ObjectLog {
     private static final Duration SUSPICIOUS = Duration.ofSeconds(1);
     private static final String STALLED = "the object store to take an upload";
 
-    /** Reads have their own lane, so that they leave connections for uploads. */
+    /** Reads have their own queue, so that they leave connections for uploads. */
     private static final int PARALLEL_READS = 256;
 
     private final ServiceContext context;
@@ -144,7 +159,7 @@ public final class ObjectLog {
 
     private UploadIntake intakeOf(long incarnation) {
         if (incarnation != context.presence().incarnation()) {
-            throw UploadIntake.over();
+            throw ServiceMessages.over();
         }
         return intake();
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Speed;
 import dev.shardlog.testkit.SimBucket.Verb;

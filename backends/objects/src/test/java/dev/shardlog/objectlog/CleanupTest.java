@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.testkit.FakeRegistry;
 import dev.shardlog.testkit.SimBucket;

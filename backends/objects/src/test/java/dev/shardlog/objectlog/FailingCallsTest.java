@@ -3,6 +3,9 @@ package dev.shardlog.objectlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Registry;
+import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.objectlog.service.ObjectTuning;
+import dev.shardlog.objectlog.service.RecoveryOwners;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;

@@ -2,6 +2,7 @@ package dev.shardlog.objectlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.TestAppender;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.catalog.Watermark;
+import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;

@@ -2,6 +2,7 @@ package dev.shardlog.objectlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.objectlog.service.ObjectTuning;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -6,6 +6,7 @@ import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.FakeRegistry;
 import dev.shardlog.testkit.SimBucket;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.S3Bucket;
 import dev.shardlog.host.EventLoop;
+import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.testkit.FakeRegistry;
 import dev.shardlog.testkit.LogletConformance;

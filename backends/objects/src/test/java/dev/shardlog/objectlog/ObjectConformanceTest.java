@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog;
 
+import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.testkit.FakeRegistry;
 import dev.shardlog.testkit.LogletConformance;
 import dev.shardlog.testkit.SimBucket;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.testkit.Cpu;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.OverloadTrial;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.testkit.SimBucket.Speed;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.TestAppender;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry;
+import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.testkit.FakeRegistry;
 import dev.shardlog.testkit.LogletConformance;

@@ -2,6 +2,8 @@ package dev.shardlog.objectlog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.objectlog.format.Table;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.World;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog;
 
+import dev.shardlog.objectlog.service.ObjectTuning;
 import java.time.Duration;
 
 /** Variations on {@link ObjectTuning}. */

@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.catalog.BucketScan;
+import dev.shardlog.objectlog.catalog.Fences;
+import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.objectlog.service.ObjectTuning;
+import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;
@@ -61,7 +66,7 @@ class WindowTest {
         ServiceContext context = scene.contextOnOtherNode();
         BucketScan scan = new BucketScan(
                 context,
-                context.lane(1),
+                context.queue(1),
                 new Fences(context.loop(), context.bucket(), context.registry()),
                 scene.holder(appender).incarnation());
         scene.shared().forEach(key -> scan.catalog().add(scene.table(key)));

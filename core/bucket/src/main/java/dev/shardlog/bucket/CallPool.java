@@ -7,7 +7,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
 
-/** Threads and connections for calls to the store. A call queues only behind those of its own lane. */
+/** Threads and connections for calls to the store. A call queues only behind those of its own pool. */
 final class CallPool implements AutoCloseable {
     private final ExecutorService caller;
     private final CompletableFuture<S3Clients> clients;

@@ -116,7 +116,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     /**
-     * For a node whose every PUT must be quick, the first too: gives PUTs a lane that no burst of reads holds up, stores
+     * For a node whose every PUT must be quick, the first too: gives PUTs a pool that no burst of reads holds up, stores
      * one small object, rehearses, and keeps about this many connections open. Any thread may call, once.
      */
     public void keepWarm(int connections) {
@@ -330,26 +330,26 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     private <T> CompletableFuture<T> call(
-            CallPool lane, int endpoint, Function<S3AsyncClient, CompletableFuture<T>> request) {
+            CallPool pool, int endpoint, Function<S3AsyncClient, CompletableFuture<T>> request) {
         if (closed) {
             return failedFuture(Failure.retryable("the bucket's client is closed"));
         }
-        if (lane.calls == MAX_CALLS) {
+        if (pool.calls == MAX_CALLS) {
             return failedFuture(new Failure(Failure.Kind.OVERLOADED, MAX_CALLS + " calls wait for the object store"));
         }
-        lane.calls++;
+        pool.calls++;
         steering.began(endpoint);
         CompletableFuture<Done> verdict = new CompletableFuture<>();
         if (config.endpoints().size() > 1) {
             loop.detach(health.watch(endpoint, verdict));
         }
-        return route.carry(config.endpoints().get(endpoint), timeout, () -> lane.call(endpoint, request))
-                .handleAsync((value, error) -> finish(lane, endpoint, verdict, value, error), loop);
+        return route.carry(config.endpoints().get(endpoint), timeout, () -> pool.call(endpoint, request))
+                .handleAsync((value, error) -> finish(pool, endpoint, verdict, value, error), loop);
     }
 
     private <T> T finish(
-            CallPool lane, int endpoint, CompletableFuture<Done> verdict, T value, @Nullable Throwable error) {
-        lane.calls--;
+            CallPool pool, int endpoint, CompletableFuture<Done> verdict, T value, @Nullable Throwable error) {
+        pool.calls--;
         Throwable cause = error == null ? null : S3Errors.unwrap(error);
         boolean healthy = cause == null || !S3Errors.blamesEndpoint(cause);
         steering.ended(endpoint, healthy);

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * A change to the {@link ClusterState}. The metadata leader applies it, at most once, and the others get the resulting
- * {@link Patch}. It may still arrive after others that its sender had not seen, so each one carries the condition under
+ * {@link dev.shardlog.cluster.feed.Patch}. It may still arrive after others that its sender had not seen, so each one carries the condition under
  * which it is still right. One that covers many shards skips those where it is not.
  *
  * <p>Releases up to 0.2.0 stored commands, so a rule that changes keeps its old form for {@link Draft#replaysOldLog}. A

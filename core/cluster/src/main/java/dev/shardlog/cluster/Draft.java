@@ -30,7 +30,7 @@ public final class Draft {
     private @Nullable NavigableSet<Long> fences;
     private @Nullable NavigableMap<String, Stored> values;
 
-    Draft(ClusterState before, boolean replaysOldLog) {
+    public Draft(ClusterState before, boolean replaysOldLog) {
         this.replaysOldLog = replaysOldLog;
         this.before = before;
         this.format = before.format();
@@ -55,7 +55,7 @@ public final class Draft {
         return backends;
     }
 
-    NavigableMap<String, Member> members() {
+    public NavigableMap<String, Member> members() {
         members = members == null ? new TreeMap<>(before.members()) : members;
         return members;
     }
@@ -98,7 +98,7 @@ public final class Draft {
         }
     }
 
-    ClusterState finish() {
+    public ClusterState finish() {
         return new ClusterState(
                 version(),
                 format,

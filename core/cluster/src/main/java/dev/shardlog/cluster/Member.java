@@ -28,7 +28,10 @@ public record Member(
         boolean retained,
         long bucketKey,
         int absences) {
-    /** One whose format {@link Membership} will fill in. */
+    /** Follows the node's name in the failure that bars it. */
+    public static final String REMOVED = " was removed from the cluster; a new node needs a new name";
+
+    /** One whose format {@link dev.shardlog.cluster.client.Membership} will fill in. */
     public Member(
             String name,
             Role role,
@@ -49,7 +52,7 @@ public record Member(
         return new Member(name, role, zone, backend, address, http, run, now, format, false, bucketKey, absences);
     }
 
-    Member knowing(int highestFormat) {
+    public Member knowing(int highestFormat) {
         return new Member(
                 name,
                 role,

@@ -42,7 +42,7 @@ public interface Metadata {
     boolean reachable();
 
     /**
-     * The {@link ClusterClock cluster's time}, in microseconds since 1970. It can step back a little. Until
+     * The {@link dev.shardlog.cluster.client.ClusterClock cluster's time}, in microseconds since 1970. It can step back a little. Until
      * {@link #knowsTime} it is this node's wall clock. Any thread may call.
      */
     long nowMicros();

@@ -7,7 +7,7 @@ import dev.shardlog.runtime.Failure;
 import java.util.List;
 
 /** The rules by which nodes become part of the cluster, and stop being part of it. */
-final class Roster {
+public final class Roster {
     private static final int LEAST_BROKERS = 3;
     private static final int LEAST_MEMBERS = 3;
 
@@ -45,8 +45,8 @@ final class Roster {
         }
     }
 
-    static Failure removed(String name) {
-        return Failure.conflict(name + Membership.REMOVED);
+    public static Failure removed(String name) {
+        return Failure.conflict(name + Member.REMOVED);
     }
 
     /** Whether so many of a backend's servers have been removed that it can take no segment. */

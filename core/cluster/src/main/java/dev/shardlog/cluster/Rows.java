@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * stored, so their names and fields are a file format.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-record Rows(
+public record Rows(
         @Nullable Settings settings,
         ClusterState.@Nullable Order order,
         @Nullable Layout layout,
@@ -29,7 +29,7 @@ record Rows(
         @Nullable Table<Long, Boolean> fences,
         @Nullable ShardRows shards) {
     /** The changes to one map. */
-    record Table<K extends Comparable<K>, V>(Map<K, V> written, List<K> removed) {
+    public record Table<K extends Comparable<K>, V>(Map<K, V> written, List<K> removed) {
         @SuppressWarnings("ReferenceEquality") // States share what has not changed.
         static <K extends Comparable<K>, V> @Nullable Table<K, V> between(Map<K, V> before, Map<K, V> after) {
             if (before == after) {
@@ -56,7 +56,7 @@ record Rows(
         }
     }
 
-    static Rows between(ClusterState before, ClusterState after) {
+    public static Rows between(ClusterState before, ClusterState after) {
         return new Rows(
                 ifChanged(before.settings(), after.settings()),
                 ifChanged(before.order(), after.order()),
@@ -73,7 +73,7 @@ record Rows(
                 ShardRows.between(before.shards(), after.shards()));
     }
 
-    CheckedState applyTo(CheckedState checked, long version, int format) {
+    public CheckedState applyTo(CheckedState checked, long version, int format) {
         ClusterState before = checked.state();
         Checksum sum = new Checksum(checked.checksum());
         ClusterState blank = ClusterState.UNCREATED;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The shards' part of {@link Rows}. A switch or a takeover changes thousands of shards alike, so it holds only the fields
  * that change, and names each such change once.
  */
-record ShardRows(List<Group> groups, ChainPatches chains) {
+public record ShardRows(List<Group> groups, ChainPatches chains) {
     /** The fields of a {@link Shard} beside its chain. A null one has not changed. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Fields(
@@ -48,7 +48,7 @@ record ShardRows(List<Group> groups, ChainPatches chains) {
     }
 
     /** Shards that change alike. */
-    record Group(Fields fields, List<Integer> shards) {}
+    public record Group(Fields fields, List<Integer> shards) {}
 
     @SuppressWarnings("ReferenceEquality") // States share what has not changed.
     static @Nullable ShardRows between(List<Shard> before, List<Shard> after) {
@@ -76,7 +76,7 @@ record ShardRows(List<Group> groups, ChainPatches chains) {
         return of(groups, chains);
     }
 
-    static @Nullable ShardRows of(List<Group> groups, List<ChainPatches.OfShard> chains) {
+    public static @Nullable ShardRows of(List<Group> groups, List<ChainPatches.OfShard> chains) {
         return groups.isEmpty() && chains.isEmpty() ? null : new ShardRows(groups, new ChainPatches(chains));
     }
 

@@ -2,6 +2,7 @@ package dev.shardlog.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.log.Destination;
 import dev.shardlog.log.Link;
 import dev.shardlog.log.Segment;

@@ -40,7 +40,7 @@ final class Caller extends Connection {
     private final Challenge challenge;
     private final Map<String, Service<?, ?>> services;
     private final Backlog.Share backlog;
-    private final Seats.Seat seat;
+    private final ConnectionLimit.Seat seat;
     private final Queue<ByteBuf> unsent = new ArrayDeque<>();
     private Standing standing = Standing.STRANGER;
 
@@ -50,7 +50,7 @@ final class Caller extends Connection {
             ClientConnections clients,
             Map<String, Service<?, ?>> services,
             Backlog backlog,
-            Seats.Seat seat) {
+            ConnectionLimit.Seat seat) {
         super(loop);
         this.loop = loop;
         this.handshake = handshake;
@@ -68,7 +68,8 @@ final class Caller extends Connection {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        seat.update(standing == Standing.STRANGER ? Seats.Use.STRANGER : Seats.Use.IDLE, inboxBytes());
+        seat.update(
+                standing == Standing.STRANGER ? ConnectionLimit.Use.STRANGER : ConnectionLimit.Use.IDLE, inboxBytes());
     }
 
     @Override

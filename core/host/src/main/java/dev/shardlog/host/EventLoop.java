@@ -117,16 +117,16 @@ public final class EventLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    public Worker worker(String lane) {
-        return worker(lane, () -> {});
+    public Worker worker(String job) {
+        return worker(job, () -> {});
     }
 
     @Override
-    public Worker backgroundWorker(String lane) {
-        return worker(lane, Niceness::lowerThisThread);
+    public Worker backgroundWorker(String job) {
+        return worker(job, Niceness::lowerThisThread);
     }
 
-    private Worker worker(String lane, Runnable first) {
+    private Worker worker(String job, Runnable first) {
         // An idle thread ends, so that the workers of a partition that has moved away cost nothing.
         ThreadPoolExecutor executor = new ThreadPoolExecutor(
                 1,
@@ -134,7 +134,7 @@ public final class EventLoop implements Loop, AutoCloseable {
                 1,
                 TimeUnit.MINUTES,
                 new LinkedBlockingQueue<>(),
-                tasks -> Thread.ofPlatform().name(name + "-" + lane).daemon().unstarted(() -> {
+                tasks -> Thread.ofPlatform().name(name + "-" + job).daemon().unstarted(() -> {
                     first.run();
                     tasks.run();
                 }));

@@ -64,7 +64,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final HttpServer.Limits limits;
     private final HttpMemory requests;
     private final HttpMemory reads;
-    private final Seats.Seat seat;
+    private final ConnectionLimit.Seat seat;
     private final RequestDecoder decoder;
     private final HttpServer.Handler handler;
 
@@ -93,7 +93,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             HttpServer.Limits limits,
             HttpMemory requests,
             HttpMemory reads,
-            Seats.Seat seat,
+            ConnectionLimit.Seat seat,
             RequestDecoder decoder,
             HttpServer.Handler handler) {
         this.loop = loop;
@@ -127,7 +127,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** A body that waits is a slice of what was read, and keeps all of that. */
     private void updateSeat() {
         seat.update(
-                !passedScreen ? Seats.Use.STRANGER : state == State.HANDLING ? Seats.Use.BUSY : Seats.Use.IDLE,
+                !passedScreen
+                        ? ConnectionLimit.Use.STRANGER
+                        : state == State.HANDLING ? ConnectionLimit.Use.BUSY : ConnectionLimit.Use.IDLE,
                 decoder.heldBytes() + exchangeBytes + (waiting.isEmpty() ? 0 : waitingBytes + Sockets.READ_BYTES));
     }
 

@@ -104,10 +104,10 @@ public final class HttpServer implements AutoCloseable {
      * {@link Failure} that names the port if that is taken.
      */
     public HttpServer(EventLoop loop, Address address, Tls tls, Limits limits, Handler handler) {
-        this(loop, address, tls, limits, Seats.within(loop, PART_OF_FILES), handler);
+        this(loop, address, tls, limits, ConnectionLimit.within(loop, PART_OF_FILES), handler);
     }
 
-    HttpServer(EventLoop loop, Address address, Tls tls, Limits limits, Seats seats, Handler handler) {
+    HttpServer(EventLoop loop, Address address, Tls tls, Limits limits, ConnectionLimit seats, Handler handler) {
         HttpDecoderConfig decoding = new HttpDecoderConfig()
                 .setMaxInitialLineLength(LINE_BYTES)
                 .setMaxHeaderSize(HEADER_BYTES)

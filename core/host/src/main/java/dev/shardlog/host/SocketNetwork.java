@@ -45,10 +45,10 @@ public final class SocketNetwork implements Network {
      * it is not for the loop's thread. Throws a {@link Failure} that names the port if that is taken.
      */
     public Address listen(Address address) {
-        return listen(address, Seats.within(loop, PART_OF_FILES));
+        return listen(address, ConnectionLimit.within(loop, PART_OF_FILES));
     }
 
-    Address listen(Address address, Seats seats) {
+    Address listen(Address address, ConnectionLimit seats) {
         Invariants.require(dialer.asNode(), "only nodes listen");
         int port = Sockets.port(Sockets.listen(
                 loop,

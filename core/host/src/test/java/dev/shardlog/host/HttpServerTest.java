@@ -113,14 +113,14 @@ class HttpServerTest implements HttpServer.Handler {
         return new Socket(InetAddress.getLoopbackAddress(), other.port());
     }
 
-    private HttpServer serverWith(Seats seats) {
+    private HttpServer serverWith(ConnectionLimit seats) {
         return new HttpServer(
                 loop, new Address("127.0.0.1", 0), Tls.OFF, new HttpServer.Limits(BODY_LIMIT, 1500), seats, this);
     }
 
     @Test
     void unfinishedHeadersAreBounded() throws IOException {
-        HttpServer small = serverWith(new Seats(() -> 1000, 2 << 20, () -> 0));
+        HttpServer small = serverWith(new ConnectionLimit(() -> 1000, 2 << 20, () -> 0));
         byte[] headers = ("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(5000)).getBytes(UTF_8);
         try (Socket first = connectTo(small);
                 Socket second = connectTo(small)) {
@@ -130,7 +130,7 @@ class HttpServerTest implements HttpServer.Handler {
 
     @Test
     void requestsThatWaitBehindAnAnswerAreBounded() throws IOException {
-        HttpServer small = serverWith(new Seats(() -> 1000, 400 << 10, () -> 0));
+        HttpServer small = serverWith(new ConnectionLimit(() -> 1000, 400 << 10, () -> 0));
         byte[] requests = (post("/held", 0) + "GET / HTTP/1.1\r\n\r\n".repeat(50)).getBytes(UTF_8);
         try (Socket first = connectTo(small);
                 Socket second = connectTo(small)) {
@@ -146,7 +146,7 @@ class HttpServerTest implements HttpServer.Handler {
 
     @Test
     void strangersMakeRoomAndARequestInProgressKeepsItsConnection() throws IOException {
-        HttpServer small = serverWith(new Seats(() -> 2, Long.MAX_VALUE, () -> 0));
+        HttpServer small = serverWith(new ConnectionLimit(() -> 2, Long.MAX_VALUE, () -> 0));
         Socket busy = connectTo(small);
         busy.getOutputStream().write((post("/held", 0) + LAST).getBytes(UTF_8));
         heldCall.join();
@@ -167,7 +167,7 @@ class HttpServerTest implements HttpServer.Handler {
 
     @Test
     void readsThatWaitLeaveRoomForOtherRequests() throws IOException {
-        HttpServer small = serverWith(new Seats(() -> 4, Long.MAX_VALUE, () -> 0));
+        HttpServer small = serverWith(new ConnectionLimit(() -> 4, Long.MAX_VALUE, () -> 0));
         byte[] held = "GET /held HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(UTF_8);
         List<Socket> readers = new ArrayList<>();
         for (int reader = 0; reader < 4; reader++) {

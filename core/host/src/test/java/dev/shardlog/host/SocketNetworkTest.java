@@ -273,7 +273,7 @@ class SocketNetworkTest {
     @Test
     void halfSentFramesAreBoundedAndCrowdOutNoNode() throws IOException {
         int frameBytes = 1 << 20;
-        Address small = server.network.listen(ANY_PORT, new Seats(() -> 1000, 3 * frameBytes / 2, () -> 0));
+        Address small = server.network.listen(ANY_PORT, new ConnectionLimit(() -> 1000, 3 * frameBytes / 2, () -> 0));
         byte[] half = ByteBuffer.allocate(frameBytes).putInt(frameBytes).array();
         try (Socket first = greet(small, CLIENT_HELLO);
                 Socket second = greet(small, CLIENT_HELLO)) {

@@ -73,7 +73,7 @@ public final class ShardLog {
     private final ShardClock clock;
     private final Supplier<Now> now;
     private final WriteQueue queue;
-    private final Checkpoints checkpoints;
+    private final CheckpointSchedule checkpoints;
     private final Consumer<Batch> onReleased;
 
     /** When the newest batch was begun. */
@@ -111,7 +111,7 @@ public final class ShardLog {
         this.now = clock::now;
         this.stamped = new Now(owner.nowMicros(), inheritance.timestamp);
         this.queue = new WriteQueue(inheritance.end());
-        this.checkpoints = new Checkpoints(producers, tuning, owner::mayCheckpoint);
+        this.checkpoints = new CheckpointSchedule(producers, tuning, owner::mayCheckpoint);
         this.onReleased = batch -> owner.released(this, batch);
         List<byte[]> opening = opening(inheritance.end());
         // A later takeover must know how many blocks to look for, so an announced segment opens with one.

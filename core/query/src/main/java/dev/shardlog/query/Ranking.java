@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.TieOrder;
 import java.util.ArrayList;

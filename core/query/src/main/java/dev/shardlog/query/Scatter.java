@@ -2,8 +2,13 @@ package dev.shardlog.query;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.messages.Load;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.routing.Access;
+import dev.shardlog.query.routing.Refreshes;
+import dev.shardlog.query.routing.ReplicaSelector;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Network;
 import java.util.ArrayList;

@@ -1,6 +1,8 @@
 package dev.shardlog.query;
 
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.model.SearchMemory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

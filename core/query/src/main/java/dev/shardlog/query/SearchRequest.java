@@ -4,6 +4,7 @@ import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.documents.writes.Document;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.AggregationParser;
 import dev.shardlog.query.model.Key;

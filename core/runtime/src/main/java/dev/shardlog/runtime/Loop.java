@@ -42,7 +42,7 @@ public interface Loop extends Executor {
     /** Stops the node because of a broken invariant or a failed disk. */
     void fail(Throwable cause);
 
-    /** Returns a new lane for blocking work. */
+    /** Returns a new worker for blocking work. */
     Worker worker(String name);
 
     /** Like {@link #worker}, but it gives way to the node's other threads when processors are scarce. */

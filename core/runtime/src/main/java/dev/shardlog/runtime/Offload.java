@@ -9,12 +9,12 @@ import java.util.function.Supplier;
 /** Parses and renders off the loop when the work is big enough to be worth two hops between threads. */
 public final class Offload {
     private static final int INLINE_BYTES = 16 << 10;
-    private static final int LANES = 4;
+    private static final int WORKERS = 4;
 
-    private final WorkerPool lanes;
+    private final WorkerPool workers;
 
     public Offload(Loop loop) {
-        this.lanes = new WorkerPool(loop, "offload", LANES);
+        this.workers = new WorkerPool(loop, "offload", WORKERS);
     }
 
     /** Completes on the loop. A task handles about {@code bytes} bytes, and must not touch the loop's state. */
@@ -24,7 +24,7 @@ public final class Offload {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The last stage unwraps the inner future.
     public <T> CompletableFuture<T> run(Supplier<T> task) {
-        return lanes.run(() -> attempt(task)).thenCompose(Function.identity());
+        return workers.run(() -> attempt(task)).thenCompose(Function.identity());
     }
 
     /** These tasks change nothing, so a bug in one costs its request a 500 and need not stop the node. */

@@ -12,16 +12,16 @@ public final class WorkerPool {
 
     public WorkerPool(Loop loop, String name, int count) {
         workers = IntStream.range(0, count)
-                .mapToObj(lane -> loop.worker(name + "-" + lane))
+                .mapToObj(worker -> loop.worker(name + "-" + worker))
                 .toList();
         tasks = new int[count];
     }
 
     /** As {@link Worker#run}, but in no order. */
     public <T> CompletableFuture<T> run(Callable<T> task) {
-        int lane =
+        int worker =
                 IntStream.range(0, tasks.length).reduce(0, (best, other) -> tasks[other] < tasks[best] ? other : best);
-        tasks[lane]++;
-        return workers.get(lane).run(task).whenComplete((result, failure) -> tasks[lane]--);
+        tasks[worker]++;
+        return workers.get(worker).run(task).whenComplete((result, failure) -> tasks[worker]--);
     }
 }

@@ -6,7 +6,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
-import dev.shardlog.cluster.TakeoverOutlook;
+import dev.shardlog.cluster.status.TakeoverOutlook;
 import dev.shardlog.runtime.Condition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

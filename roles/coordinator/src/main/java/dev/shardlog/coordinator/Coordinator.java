@@ -2,10 +2,10 @@ package dev.shardlog.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.cluster.BucketTries;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.status.BucketTries;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;

@@ -3,8 +3,8 @@ package dev.shardlog.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.BackendSpec;
-import dev.shardlog.cluster.FreeSpace;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.status.FreeSpace;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;

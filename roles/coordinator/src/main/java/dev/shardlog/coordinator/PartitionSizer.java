@@ -1,13 +1,13 @@
 package dev.shardlog.coordinator;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.CopyReports;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.OldLayout;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.PartitionCount;
 import dev.shardlog.cluster.PartitionCount.Load;
 import dev.shardlog.cluster.Settings;
+import dev.shardlog.cluster.status.CopyReports;
 import dev.shardlog.runtime.Condition;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -2,11 +2,11 @@ package dev.shardlog.coordinator;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.CopyReports;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.LayoutCommand;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.ReplicaPlacement;
+import dev.shardlog.cluster.status.CopyReports;
 import dev.shardlog.runtime.Condition;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.Map;

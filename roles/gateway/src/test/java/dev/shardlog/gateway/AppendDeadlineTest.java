@@ -75,7 +75,7 @@ class AppendDeadlineTest {
         node.resume();
     }
 
-    private Reply appendWithLanesStalledFor(Duration stall) {
+    private Reply appendWithWorkersStalledFor(Duration stall) {
         CompletableFuture<Reply> reply = append();
         stallFor(stall);
         return world.await(reply);
@@ -121,14 +121,14 @@ class AppendDeadlineTest {
     }
 
     @Test
-    void theWaitForALaneIsTakenFromTheWaitForTheLog() {
-        assertThat(appendWithLanesStalledFor(Duration.ofSeconds(1)).status()).isEqualTo(200);
+    void theWaitForAWorkerIsTakenFromTheWaitForTheLog() {
+        assertThat(appendWithWorkersStalledFor(Duration.ofSeconds(1)).status()).isEqualTo(200);
         assertThat(cluster.lastPatience).isLessThanOrEqualTo(Duration.ofMillis(800));
     }
 
     @Test
     void aRequestWithNoTimeLeftIsRefusedUnread() {
-        assertThatThrownBy(() -> appendWithLanesStalledFor(Duration.ofMillis(1900)))
+        assertThatThrownBy(() -> appendWithWorkersStalledFor(Duration.ofMillis(1900)))
                 .isInstanceOfSatisfying(
                         Failure.class, refusal -> assertThat(refusal.kind()).isEqualTo(Failure.Kind.RETRYABLE));
         assertThat(cluster.logged()).isEmpty();

@@ -3,7 +3,7 @@ package dev.shardlog.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.messages.IndexerMessages;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;

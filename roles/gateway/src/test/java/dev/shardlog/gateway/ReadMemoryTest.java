@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.documents.writes.Document;
-import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.SearchMemory;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;

@@ -6,7 +6,18 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.indexer.log.Lag;
+import dev.shardlog.indexer.recovery.Recovery;
+import dev.shardlog.indexer.recovery.ReplayWatch;
+import dev.shardlog.indexer.replica.Replica;
+import dev.shardlog.indexer.replica.SegmentJobs;
+import dev.shardlog.indexer.replica.SegmentScrubber;
+import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.indexer.segments.Positions;
+import dev.shardlog.indexer.snapshot.Lineage;
+import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.indexer.upkeep.SnapshotScrubber;
+import dev.shardlog.indexer.upkeep.Snapshots;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -33,7 +44,7 @@ final class HostedPartition {
     private final IndexerContext around;
     private final Partition partition;
     private final long bufferBytes;
-    private final Replica.Lanes lanes;
+    private final Replica.Workers workers;
     private final Snapshots snapshots;
     private final SnapshotScrubber scrubber;
 
@@ -56,10 +67,10 @@ final class HostedPartition {
         this.around = around;
         this.partition = partition;
         this.bufferBytes = bufferBytes;
-        this.lanes = new Replica.Lanes(
+        this.workers = new Replica.Workers(
                 around.loop().worker("apply-" + partition.id()),
                 around.loop().worker("index-" + partition.id()),
-                SegmentJobs.Lanes.of(around.loop(), partition.id()));
+                SegmentJobs.Workers.of(around.loop(), partition.id()));
         this.snapshots = new Snapshots(around, partition);
         this.scrubber = new SnapshotScrubber(around, partition);
     }
@@ -98,7 +109,7 @@ final class HostedPartition {
     }
 
     private void open(Recovery.Local local) {
-        attempt(new Recovery(around, partition, lanes.index(), bufferBytes, local, step -> opening = step));
+        attempt(new Recovery(around, partition, workers.index(), bufferBytes, local, step -> opening = step));
     }
 
     private void attempt(Recovery recovery) {
@@ -115,7 +126,7 @@ final class HostedPartition {
                             replica = new Replica(
                                     around,
                                     partition,
-                                    lanes,
+                                    workers,
                                     opened.store(),
                                     opened.applier(),
                                     bufferBytes,

@@ -6,6 +6,7 @@ import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Subscription;
+import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;

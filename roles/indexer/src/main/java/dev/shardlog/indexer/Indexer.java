@@ -6,9 +6,21 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.files.PageCache;
+import dev.shardlog.indexer.apply.DetailRoom;
+import dev.shardlog.indexer.apply.RecentSources;
+import dev.shardlog.indexer.log.LogSource;
+import dev.shardlog.indexer.replica.Replica;
+import dev.shardlog.indexer.resources.FieldMemory;
+import dev.shardlog.indexer.resources.IndexFolders;
+import dev.shardlog.indexer.resources.IndexerContext;
+import dev.shardlog.indexer.resources.IndexerMemory;
+import dev.shardlog.indexer.resources.IndexerTuning;
+import dev.shardlog.indexer.search.SearchWorkers;
+import dev.shardlog.indexer.search.Searches;
 import dev.shardlog.indexer.segments.SegmentExchange;
-import dev.shardlog.query.IndexerMessages;
-import dev.shardlog.query.RejectionMessages;
+import dev.shardlog.indexer.upkeep.RetiredSnapshots;
+import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.messages.RejectionMessages;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
@@ -44,7 +56,7 @@ public final class Indexer {
     /** By then its asker is about to give up, so what is left goes without its source. */
     private static final Duration LONGEST_FILTERING = Duration.ofSeconds(7);
 
-    private final Worker filterLane;
+    private final Worker filterWorker;
     private final IndexerContext around;
     private final Presence presence;
     private final Searches searches;
@@ -77,7 +89,7 @@ public final class Indexer {
             IndexerTuning tuning,
             Logger rejected) {
         FieldMemory fields = new FieldMemory(tuning.fieldBytes());
-        this.filterLane = loop.worker("source-filters");
+        this.filterWorker = loop.worker("source-filters");
         RecentSources sources = new RecentSources(loop, tuning.bufferBytes());
         this.around = new IndexerContext(
                 presence.name(),
@@ -101,7 +113,7 @@ public final class Indexer {
         this.hosted = new HostedPartitions(around);
         this.searches = new Searches(
                 around,
-                new SearchWorkers(loop, tuning.searchLanes(), () -> behind),
+                new SearchWorkers(loop, tuning.searchWorkers(), () -> behind),
                 new SearchMemory(tuning.searchBytes(), around.memory().pool()));
         around.memory().lendTo(bytes -> {
             // Searches read most things only once from the files.
@@ -240,7 +252,7 @@ public final class Indexer {
     }
 
     private CompletableFuture<IndexerMessages.Outcomes> outcomes(IndexerMessages.GetOutcomes request) {
-        DetailRoom room = new DetailRoom(request, filterLane);
+        DetailRoom room = new DetailRoom(request, filterWorker);
         if (room.isFiltered()) {
             around.loop().schedule(LONGEST_FILTERING, room::close);
         }

@@ -1,19 +1,12 @@
 /**
  * The indexer: it applies the log to Lucene, answers gets and searches, and keeps snapshots.
  *
- * <p>{@link dev.shardlog.indexer.Indexer} serves the requests and has one {@code HostedPartition} for each of its partitions. A
- * holding opens the partition's files, or has {@code Download} rebuild them, and then runs a {@code Replica}, which
- * moves writes along on the loop:
+ * <p>{@link dev.shardlog.indexer.Indexer} serves the requests, and has one {@code HostedPartition} for each of its
+ * partitions. That gets its files through the package {@code recovery}, and then runs a {@code Replica}, which moves
+ * writes from {@code log} through {@code apply} into the store that {@code search} reads.
  *
- * <pre>
- * LogSource -&gt; Applier (apply lane) -&gt; changed documents -&gt; Store (index lane) -&gt; Searches (search lanes)
- * </pre>
- *
- * <p>What a write does is decided by {@code Effects}, and depends neither on time nor on when a refresh happens.
- * {@code Snapshots} decides when to upload and what to delete, {@code Upload} does it, and {@code Snapshot} and
- * {@code SnapshotManifest} are the stored forms. A {@code FileGuard} ends a replica whose files are damaged.
- *
- * <p>What Lucene holds is in the package {@code store}, and how it is searched is in {@code query}. Beneath the store,
- * {@code segment} inverts each batch, and {@code files} checks every byte that Lucene reads.
+ * <p>What a write does is decided by {@code Effects}, and depends neither on time nor on when a refresh happens. The
+ * package {@code upkeep} uploads the forms of {@code snapshot}, and {@code segments} shares work among the copies of a
+ * zone.
  */
 package dev.shardlog.indexer;

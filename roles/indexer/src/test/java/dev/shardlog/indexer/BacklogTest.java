@@ -2,6 +2,7 @@ package dev.shardlog.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
 import java.io.IOException;
@@ -33,7 +34,7 @@ class BacklogTest {
         long live = copyOf("indexer-1").bytes();
 
         // So the 15 s for which fresh segments stay on offer are a small part of the backlog.
-        rig.disks.keySet().forEach(indexer -> rig.slowLanes.put(indexer, "invert"));
+        rig.disks.keySet().forEach(indexer -> rig.slowWorkers.put(indexer, "invert"));
         IntStream.rangeClosed(1, REWRITES).forEach(this::writeAll);
 
         double most = 0;

@@ -13,20 +13,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** An indexer's loop and network, with the faults of {@link Rig#slowLanes} and {@link Rig#tamper}. */
+/** An indexer's loop and network, with the faults of {@link Rig#slowWorkers} and {@link Rig#tamper}. */
 record Faulty(Rig rig, SimNode node) implements Loop, Network {
     private static final Duration SLOW_TASK = Duration.ofMillis(1200);
 
     @Override
     public Worker worker(String name) {
-        Worker lane = node.worker(name);
+        Worker worker = node.worker(name);
         return new Worker() {
             @Override
             public <T> CompletableFuture<T> run(Callable<T> task) {
-                String slow = rig.slowLanes.get(node.name());
+                String slow = rig.slowWorkers.get(node.name());
                 return slow != null && name.startsWith(slow)
-                        ? node.sleep(SLOW_TASK).thenCompose(woken -> lane.run(task))
-                        : lane.run(task);
+                        ? node.sleep(SLOW_TASK).thenCompose(woken -> worker.run(task))
+                        : worker.run(task);
             }
         };
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.LayoutCommand;
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.indexer.resources.FieldMemory;
+import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.testkit.KnownBug;
@@ -210,7 +212,7 @@ class FieldMemoryTest {
     void theMergesOfAllPartitionsShareTheRoomThatIsKeptForOne() {
         Rig rig = new Rig(1, 4, 1, 1, 4);
         rig.tuning = tuning(LITTLE_BYTES);
-        rig.startAll().slowLanes.put("indexer-1", "merge");
+        rig.startAll().slowWorkers.put("indexer-1", "merge");
         long most = 0;
         for (int round = 0; round < 4; round++) {
             for (int shard = 0; shard < 4; shard++) {

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.indexer.segments.SegmentMessages;
 import dev.shardlog.indexer.segments.SegmentMessages.Offer;
+import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
@@ -170,7 +172,7 @@ class FollowingTest {
         rig.tuning = new IndexerTuning(Duration.ofMillis(200), 16 << 10, 200_000, 2, 64 << 10);
         rig.startAll().create("shop", Model.PROPERTIES);
         run(1);
-        ALL.forEach(name -> rig.slowLanes.put(name, "invert"));
+        ALL.forEach(name -> rig.slowWorkers.put(name, "invert"));
 
         for (int id = 0; id < documents; id++) {
             rig.append(Write.upsert("shop", "id-" + id, "{\"title\":\"oak " + id + "\"}"));
@@ -179,7 +181,7 @@ class FollowingTest {
         assertThat(rig.conditions.values())
                 .anyMatch(condition -> condition.figures().get("lag_millis") > 1500);
         rig.world.runFor(Duration.ofMinutes(2));
-        rig.slowLanes.clear();
+        rig.slowWorkers.clear();
 
         assertThat(ALL.stream()
                         .mapToLong(name -> figure(name, "documents_inverted"))
@@ -246,20 +248,20 @@ class FollowingTest {
     void aSlowLeaderFollowsAnother() {
         start(3);
         String slow = leader();
-        rig.slowLanes.put(slow, "invert");
+        rig.slowWorkers.put(slow, "invert");
         run(2);
 
         assertThat(leader()).isNotEqualTo(slow);
         run(20);
         assertFresh(without(slow), 1000);
-        rig.slowLanes.clear();
+        rig.slowWorkers.clear();
         assertAllAgree();
     }
 
     @Test
     void whenAllAreSlowOnlyOneInverts() {
         start(3);
-        ALL.forEach(name -> rig.slowLanes.put(name, "invert"));
+        ALL.forEach(name -> rig.slowWorkers.put(name, "invert"));
         run(40);
         long before = ALL.stream()
                 .mapToLong(name -> figure(name, "documents_inverted"))
@@ -277,23 +279,23 @@ class FollowingTest {
                                 .sum()
                         - taken)
                 .isGreaterThan(inverted * 3 / 2);
-        rig.slowLanes.clear();
+        rig.slowWorkers.clear();
         assertAllAgree();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"invert", "apply"})
-    void whenTheFirstTwoAreSlowTheOthersWaitForThem(String lane) {
+    void whenTheFirstTwoAreSlowTheOthersWaitForThem(String worker) {
         start(3);
         List<String> others = ALL.subList(2, 4);
         assertThat(leader()).isEqualTo(ALL.getFirst());
-        ALL.subList(0, 2).forEach(name -> rig.slowLanes.put(name, lane));
+        ALL.subList(0, 2).forEach(name -> rig.slowWorkers.put(name, worker));
         run(10);
 
         for (int look = 0; look < 5; look++) {
             assertThat(inverting(ALL)).isNotEmpty().doesNotContainAnyElementsOf(others);
         }
-        rig.slowLanes.clear();
+        rig.slowWorkers.clear();
         assertAllAgree();
     }
 
@@ -337,14 +339,14 @@ class FollowingTest {
     void freshSegmentsDoNotWaitForMergedOnes() {
         start(6);
         String leader = leader();
-        rig.slowLanes.put(leader, "transfer-bulk");
+        rig.slowWorkers.put(leader, "transfer-bulk");
         run(10);
 
         assertThat(figure(leader, "documents_merged")).isPositive();
         without(leader)
                 .forEach(name -> assertThat(figure(name, "documents_inverted")).isZero());
         assertFresh(ALL, 400);
-        rig.slowLanes.clear();
+        rig.slowWorkers.clear();
         assertAllAgree();
     }
 
@@ -513,8 +515,8 @@ class FollowingTest {
                 yield rig.cutFromLog::clear;
             }
             default -> {
-                rig.slowLanes.put(name, "invert");
-                yield rig.slowLanes::clear;
+                rig.slowWorkers.put(name, "invert");
+                yield rig.slowWorkers::clear;
             }
         };
     }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.Command;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.JsonReply;
 import dev.shardlog.query.SearchParameters;
+import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;

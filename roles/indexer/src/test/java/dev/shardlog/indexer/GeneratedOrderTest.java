@@ -2,6 +2,7 @@ package dev.shardlog.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.model.TieOrder;
 import java.time.Duration;

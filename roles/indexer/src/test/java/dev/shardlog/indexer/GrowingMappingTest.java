@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.IndexerMessages;
-import dev.shardlog.query.JsonReply;
 import dev.shardlog.query.SearchParameters;
+import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.HeapPool;
@@ -82,7 +83,7 @@ class IndexerMemoryTest {
         String text = "{\"about\":\"" + "1 ".repeat(2000) + "\"}";
         write(60, n -> Write.upsert("wide-" + n, "a", wide));
         runUntilApplied();
-        rig.slowLanes.put("indexer-1", "invert");
+        rig.slowWorkers.put("indexer-1", "invert");
         write(1200, n -> Write.upsert("shop", "text-" + n, text));
         write(PRODUCTS, n -> Write.set("shop", "id-" + n, "{\"price\":3}"));
         runUntilApplied();
@@ -113,7 +114,7 @@ class IndexerMemoryTest {
     void aReplicaThatIsShortOfMemoryWaitsSaysSoAndGoesOn() {
         HeapPool.Share others = pool.share(0);
         others.hold(HEAP);
-        rig.slowLanes.put("indexer-1", "invert");
+        rig.slowWorkers.put("indexer-1", "invert");
         write(2000, n -> Write.upsert("shop", "id-" + n, "{\"about\":\"" + "oak ".repeat(1000) + "\"}"));
 
         rig.world.runUntil(Duration.ofMinutes(1), "a problem", () -> !problems().isEmpty());
@@ -121,7 +122,7 @@ class IndexerMemoryTest {
         assertThat(pool.freeBytes()).isGreaterThan(-HEAP * 2 / 3);
 
         others.close();
-        rig.slowLanes.clear();
+        rig.slowWorkers.clear();
         runUntilApplied();
         rig.refresh("shop");
         assertThat(rig.count("shop", ALL)).isEqualTo(2000);

@@ -3,7 +3,7 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.RejectionFinder.Cursor;
+import dev.shardlog.query.reads.RejectionFinder.Cursor;
 import dev.shardlog.runtime.Condition;
 import java.time.Duration;
 import java.util.ArrayList;

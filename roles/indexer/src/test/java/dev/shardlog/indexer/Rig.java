@@ -10,16 +10,18 @@ import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.documents.writes.Document;
+import dev.shardlog.indexer.log.LogSource;
+import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.IndexClient;
-import dev.shardlog.query.JsonReply;
 import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
+import dev.shardlog.query.messages.JsonReply;
+import dev.shardlog.query.names.IndexClient;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -76,8 +78,8 @@ final class Rig {
     boolean keepsWholeLog;
     long unreadablePosition = -1;
 
-    /** By indexer, how the names of its lanes start whose every task takes over a second. */
-    final Map<String, String> slowLanes = new TreeMap<>();
+    /** By indexer, how the names of its workers start whose every task takes over a second. */
+    final Map<String, String> slowWorkers = new TreeMap<>();
 
     /** Sees each answer that an indexer gets, with its sender's name, and may damage it. */
     BiConsumer<String, Object> tamper = (from, answer) -> {};

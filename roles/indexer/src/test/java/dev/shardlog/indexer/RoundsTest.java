@@ -8,6 +8,8 @@ import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoreOptions;
+import dev.shardlog.indexer.apply.Applier;
+import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;

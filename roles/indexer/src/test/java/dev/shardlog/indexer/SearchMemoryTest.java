@@ -7,11 +7,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.IndexerMessages;
-import dev.shardlog.query.JsonReply;
 import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
+import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.model.Query;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;

@@ -10,10 +10,11 @@ import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
+import dev.shardlog.indexer.search.SearchWorkers;
 import dev.shardlog.loglet.Registry.Liveness;
-import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -40,7 +41,7 @@ import java.util.function.Predicate;
 final class SearchTier {
     static final String COSTLY = "costly";
 
-    /** Six replicas of four background lanes, at 16 ms a search. */
+    /** Six replicas of four background workers, at 16 ms a search. */
     static final double CAPACITY_PER_S = 1500;
 
     private static final double MEAN_NS = 16e6;
@@ -140,7 +141,7 @@ final class SearchTier {
     private void serve(SimNode node) {
         indexers.put(node.name(), node);
         // A task returns the time that it is to take.
-        Worker lane = new Worker() {
+        Worker worker = new Worker() {
             @Override
             public <T> CompletableFuture<T> run(Callable<T> task) {
                 CompletableFuture<T> result = new CompletableFuture<>();
@@ -152,16 +153,16 @@ final class SearchTier {
                 getClass().getClassLoader(),
                 new Class<?>[] {Loop.class},
                 (proxy, method, arguments) ->
-                        method.getReturnType() == Worker.class ? lane : method.invoke(node, arguments));
-        SearchWorkers lanes = new SearchWorkers(loop, 2, () -> false);
+                        method.getReturnType() == Worker.class ? worker : method.invoke(node, arguments));
+        SearchWorkers workers = new SearchWorkers(loop, 2, () -> false);
         node.network().serve(IndexerMessages.SearchPartitions.class, search -> {
             String token = search.asker().token();
             double meanNs =
                     MEAN_NS * slowness.getOrDefault(node.name(), 1.0) * (token.equals(COSTLY) ? COSTLY_TIMES : 1);
-            return lanes.of(token)
+            return workers.of(token)
                     .run(() -> Duration.ofNanos((long) (meanNs * world.random().nextDouble(0.5, 1.5))))
-                    .thenApply(time ->
-                            new IndexerMessages.Searched(new IndexerMessages.Parts(List.of(), 0), lanes.loadOf(token)));
+                    .thenApply(time -> new IndexerMessages.Searched(
+                            new IndexerMessages.Parts(List.of(), 0), workers.loadOf(token)));
         });
     }
 

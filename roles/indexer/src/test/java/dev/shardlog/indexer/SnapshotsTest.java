@@ -3,6 +3,8 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.indexer.snapshot.SnapshotManifest;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;

@@ -9,6 +9,8 @@ import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.DocumentWalker;
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.indexer.apply.Applier;
+import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;

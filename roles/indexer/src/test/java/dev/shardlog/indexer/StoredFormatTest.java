@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.ConsumerCommand;
+import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.indexer.snapshot.SnapshotManifest;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Wire;
 import java.io.IOException;

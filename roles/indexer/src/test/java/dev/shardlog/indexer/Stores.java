@@ -12,6 +12,7 @@ import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.index.store.StoreOptions;
+import dev.shardlog.indexer.apply.Applier;
 import dev.shardlog.runtime.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;

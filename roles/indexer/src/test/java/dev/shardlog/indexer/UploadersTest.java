@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;

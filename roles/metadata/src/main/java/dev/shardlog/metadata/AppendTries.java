@@ -2,8 +2,8 @@ package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Member;
-import dev.shardlog.cluster.Preflight;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Timings;

@@ -1,7 +1,7 @@
 package dev.shardlog.metadata;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.shardlog.cluster.Patch;
+import dev.shardlog.cluster.feed.Patch;
 import dev.shardlog.metadata.Image.Entry;
 import dev.shardlog.runtime.WireName;
 import java.util.List;

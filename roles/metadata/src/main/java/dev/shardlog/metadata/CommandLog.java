@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Patch;
+import dev.shardlog.cluster.feed.Patch;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Wire;
 import dev.shardlog.runtime.WireName;

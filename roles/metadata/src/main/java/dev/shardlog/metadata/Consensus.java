@@ -3,10 +3,10 @@ package dev.shardlog.metadata;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.MetadataProtocol;
-import dev.shardlog.cluster.MetadataProtocol.Refusal;
-import dev.shardlog.cluster.MetadataProtocol.Stamp;
-import dev.shardlog.cluster.Transfers;
+import dev.shardlog.cluster.feed.MetadataProtocol;
+import dev.shardlog.cluster.feed.MetadataProtocol.Refusal;
+import dev.shardlog.cluster.feed.MetadataProtocol.Stamp;
+import dev.shardlog.cluster.feed.Transfers;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;

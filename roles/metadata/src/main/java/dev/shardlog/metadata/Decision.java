@@ -1,6 +1,6 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.Patch;
+import dev.shardlog.cluster.feed.Patch;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.MetadataProtocol.Knock;
-import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.feed.MetadataProtocol.Knock;
+import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.metadata.Heartbeats.Watch;
 import dev.shardlog.runtime.Condition;

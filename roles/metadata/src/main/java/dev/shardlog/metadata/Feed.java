@@ -1,10 +1,10 @@
 package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.MetadataProtocol.Delta;
-import dev.shardlog.cluster.MetadataProtocol.Seen;
-import dev.shardlog.cluster.Patch;
-import dev.shardlog.cluster.RecentPatches;
+import dev.shardlog.cluster.feed.MetadataProtocol.Delta;
+import dev.shardlog.cluster.feed.MetadataProtocol.Seen;
+import dev.shardlog.cluster.feed.Patch;
+import dev.shardlog.cluster.feed.RecentPatches;
 import dev.shardlog.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,12 +1,12 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.BucketTries;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
-import dev.shardlog.cluster.TakeoverOutlook;
+import dev.shardlog.cluster.status.BucketTries;
+import dev.shardlog.cluster.status.TakeoverOutlook;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -42,7 +42,7 @@ final class Fitness {
     private final Consensus consensus;
     private final Feed feed;
     private final Heartbeats heartbeats;
-    private final Dials dials;
+    private final NodeProbes dials;
     private final BucketTries buckets;
     private final AppendTries appends;
     /** A writer that has had a fault gets shards again only after a probation, or they would bounce. */
@@ -66,7 +66,7 @@ final class Fitness {
         this.consensus = consensus;
         this.feed = feed;
         this.heartbeats = heartbeats;
-        this.dials = new Dials(loop, network);
+        this.dials = new NodeProbes(loop, network);
         this.buckets = new BucketTries(loop, network);
         this.appends = new AppendTries(loop, network);
         this.health = new PeerHealth<>(

@@ -3,11 +3,11 @@ package dev.shardlog.metadata;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.Transfers;
-import dev.shardlog.cluster.Transfers.Piece;
+import dev.shardlog.cluster.feed.MetadataProtocol.Testimony;
+import dev.shardlog.cluster.feed.Transfers;
+import dev.shardlog.cluster.feed.Transfers.Piece;
 import dev.shardlog.metadata.Witnesses.Need;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.GrowingTimeout;

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Contact;
 import dev.shardlog.cluster.MemberCommand.Assign.Move;
 import dev.shardlog.cluster.Shard;
-import dev.shardlog.cluster.TakeoverOutlook;
+import dev.shardlog.cluster.status.Contact;
+import dev.shardlog.cluster.status.TakeoverOutlook;
 import dev.shardlog.log.Segment;
 import dev.shardlog.metadata.AppendTries.Outcome;
 import dev.shardlog.runtime.Condition;

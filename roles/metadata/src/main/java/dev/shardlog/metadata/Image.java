@@ -3,7 +3,7 @@ package dev.shardlog.metadata;
 import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Patch;
+import dev.shardlog.cluster.feed.Patch;
 import dev.shardlog.runtime.Address;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.Patch;
 import dev.shardlog.cluster.Release;
-import dev.shardlog.cluster.StatePieces;
+import dev.shardlog.cluster.feed.Patch;
+import dev.shardlog.cluster.feed.StatePieces;
 import dev.shardlog.metadata.Image.Entry;
 import dev.shardlog.metadata.Image.Snapshot;
 import dev.shardlog.runtime.Failure;

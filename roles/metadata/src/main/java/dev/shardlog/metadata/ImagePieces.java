@@ -1,9 +1,9 @@
 package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.Release;
-import dev.shardlog.cluster.StatePieces;
-import dev.shardlog.cluster.Transfers;
-import dev.shardlog.cluster.Transfers.Piece;
+import dev.shardlog.cluster.feed.StatePieces;
+import dev.shardlog.cluster.feed.Transfers;
+import dev.shardlog.cluster.feed.Transfers.Piece;
 import dev.shardlog.runtime.Wire;
 import java.util.ArrayList;
 import java.util.List;

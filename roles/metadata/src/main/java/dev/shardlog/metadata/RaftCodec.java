@@ -1,6 +1,6 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.Transfers.Piece;
+import dev.shardlog.cluster.feed.Transfers.Piece;
 import dev.shardlog.metadata.Image.Entry;
 import dev.shardlog.metadata.Image.Snapshot;
 import dev.shardlog.metadata.Image.Tip;

@@ -3,8 +3,8 @@ package dev.shardlog.metadata;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Release;
-import dev.shardlog.cluster.Transfers;
-import dev.shardlog.cluster.Transfers.Piece;
+import dev.shardlog.cluster.feed.Transfers;
+import dev.shardlog.cluster.feed.Transfers.Piece;
 import dev.shardlog.metadata.PeerMessage.OfferSnapshot;
 import dev.shardlog.metadata.PeerMessage.Reply;
 import dev.shardlog.runtime.Address;

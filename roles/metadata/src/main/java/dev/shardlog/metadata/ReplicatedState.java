@@ -2,7 +2,7 @@ package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Patch;
+import dev.shardlog.cluster.feed.Patch;
 import dev.shardlog.runtime.Failure;
 
 /** All that the members replicate: the cluster's state, which every node follows, and the sessions, which stay here. */

@@ -1,9 +1,9 @@
 package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.MetadataProtocol.Refusal;
-import dev.shardlog.cluster.MetadataProtocol.Stamp;
 import dev.shardlog.cluster.Subjects;
+import dev.shardlog.cluster.feed.MetadataProtocol.Refusal;
+import dev.shardlog.cluster.feed.MetadataProtocol.Stamp;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -3,7 +3,7 @@ package dev.shardlog.metadata;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import java.util.concurrent.CompletableFuture;

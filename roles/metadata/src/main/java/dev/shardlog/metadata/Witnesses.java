@@ -2,9 +2,9 @@ package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
-import dev.shardlog.cluster.MetadataProtocol.Seen;
-import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.feed.MetadataProtocol.Seen;
+import dev.shardlog.cluster.feed.MetadataProtocol.Testimony;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import java.util.Comparator;

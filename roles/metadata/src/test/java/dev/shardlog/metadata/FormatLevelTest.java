@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
-import dev.shardlog.cluster.Membership;
-import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.cluster.client.Membership;
+import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;

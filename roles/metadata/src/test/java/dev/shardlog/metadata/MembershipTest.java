@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shardlog.cluster.Contact;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.Membership;
-import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.client.Membership;
+import dev.shardlog.cluster.client.MetadataClient;
+import dev.shardlog.cluster.status.Contact;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.testkit.SimNode;

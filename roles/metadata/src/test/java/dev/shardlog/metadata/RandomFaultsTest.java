@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;

@@ -1,7 +1,7 @@
 package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.host.Credentials;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.FolderDisk;

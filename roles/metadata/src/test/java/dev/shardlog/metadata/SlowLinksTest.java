@@ -2,7 +2,7 @@ package dev.shardlog.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.client.MetadataClient;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

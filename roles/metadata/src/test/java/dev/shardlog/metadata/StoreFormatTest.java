@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.Patch;
 import dev.shardlog.cluster.Release;
+import dev.shardlog.cluster.feed.Patch;
 import dev.shardlog.metadata.Image.Entry;
 import dev.shardlog.metadata.StoreFormat.Contents;
 import dev.shardlog.runtime.Bytes;

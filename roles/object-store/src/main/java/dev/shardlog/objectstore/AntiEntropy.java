@@ -201,7 +201,7 @@ final class AntiEntropy {
             Deque<Batch> batches = plan(comparison.rows());
             String resumeAfter = comparison.resumeAfter();
             return Futures.all(IntStream.range(0, PARALLEL_COPIES)
-                            .mapToObj(lane -> copyAll(batches))
+                            .mapToObj(worker -> copyAll(batches))
                             .toList())
                     .thenCompose(copied -> resumeAfter == null ? Done.now() : compareAfter(resumeAfter));
         }

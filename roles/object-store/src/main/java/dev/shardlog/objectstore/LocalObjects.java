@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LocalObjects {
     private static final Logger LOG = LoggerFactory.getLogger(LocalObjects.class);
-    private static final int LANES = 4;
+    private static final int WORKERS = 4;
     private static final int PAGES_PER_SHEET = 4;
 
     /** A lost root may have held the only trace of the newest versions. An old disk could bring them back, so skip them. */
@@ -68,9 +68,9 @@ final class LocalObjects {
     LocalObjects(Loop loop, Disk disk, InventoryFiles.Place place, StoreTuning tuning) throws IOException {
         this.loop = loop;
         this.disk = disk;
-        this.writers = new WorkerPool(loop, "store-write", LANES);
+        this.writers = new WorkerPool(loop, "store-write", WORKERS);
         this.bulkWriter = new WorkerPool(loop, "store-bulk", 1);
-        this.readers = new WorkerPool(loop, "store-read", LANES);
+        this.readers = new WorkerPool(loop, "store-read", WORKERS);
         this.space = new DiskSpace(loop, disk, tuning.reserveBytes());
         this.janitor = new FileCleaner(loop, disk, space, this::readmit);
         this.inventory = new Inventory(loop, disk, janitor, place, PAGES_PER_SHEET * tuning.pageEntries());

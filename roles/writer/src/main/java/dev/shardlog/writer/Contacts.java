@@ -1,10 +1,10 @@
 package dev.shardlog.writer;
 
 import dev.shardlog.cluster.BackendSpec;
-import dev.shardlog.cluster.Contact;
-import dev.shardlog.cluster.Knocks;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.status.Contact;
+import dev.shardlog.cluster.status.LinkProbe;
 import dev.shardlog.log.Destination;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
@@ -78,7 +78,7 @@ final class Contacts {
 
     /** Knocks at a writer that a client cannot reach, and goes on by itself until that one answers or is down. */
     CompletableFuture<Done> knockFor(Member writer, Duration timeout) {
-        CompletableFuture<Done> knock = Knocks.at(network, writer.address(), timeout);
+        CompletableFuture<Done> knock = LinkProbe.at(network, writer.address(), timeout);
         if (doubtedNs.putIfAbsent(writer.name(), loop.awakeNs()) == null) {
             loop.schedule(loop.timings().linkSilence(), () -> knockAgain(writer.name()));
         }
@@ -158,7 +158,7 @@ final class Contacts {
             }
             link.awaitedNs.putIfAbsent(server.name(), loop.awakeNs());
             loop.when(
-                    Knocks.at(network, server.address(), loop.timings().backendSilence()),
+                    LinkProbe.at(network, server.address(), loop.timings().backendSilence()),
                     done -> answered(link, server, backend.quorum()),
                     silent -> {});
         }

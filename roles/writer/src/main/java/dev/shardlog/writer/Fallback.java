@@ -207,7 +207,7 @@ final class Fallback {
                 && !state.isInUse(backend);
     }
 
-    private void judge(String backend, Progress progress, boolean queued) {
+    private void judge(String backend, StallTimer progress, boolean queued) {
         Duration stalled = progress.stalled();
         Duration limit = slowWaitOn(backend);
         // One limit for the backend that it was on, and one for another that it may have tried.

@@ -32,7 +32,7 @@ final class OwnedShard {
 
     final int number;
     final int epoch;
-    final Progress progress;
+    final StallTimer progress;
 
     long gainedNs;
 
@@ -67,7 +67,7 @@ final class OwnedShard {
     private Phase phase = Phase.SEALING;
     private @Nullable Long doubtedNs;
 
-    OwnedShard(int number, int epoch, Meter meter, Progress progress, AliasFence fence) {
+    OwnedShard(int number, int epoch, Meter meter, StallTimer progress, AliasFence fence) {
         this.fence = fence;
         this.progress = progress;
         this.meter = meter;

@@ -2,9 +2,9 @@ package dev.shardlog.writer;
 
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Losses;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.ChainReader;
 import dev.shardlog.log.Destination;
@@ -39,7 +39,7 @@ final class Takeovers {
     private final ChainReader chains;
     private final LogTuning tuning;
     private final SegmentPolicy policy;
-    private final Sightings sightings;
+    private final TailProbe sightings;
     private final TableBudget tables;
     private final ShardLog.Owner events;
     private int pausing;
@@ -50,7 +50,7 @@ final class Takeovers {
             ChainReader chains,
             LogTuning tuning,
             SegmentPolicy policy,
-            Sightings sightings,
+            TailProbe sightings,
             TableBudget tables,
             ShardLog.Owner events) {
         this.tables = tables;
@@ -133,10 +133,10 @@ final class Takeovers {
         if (wasInDoubt || Losses.isTailInDoubt(state, owned.number)) {
             return sightings.requireNoneFrom(end, owned, state);
         }
-        if (Sightings.isTailFromBucket(state, owned.number)) {
+        if (TailProbe.isTailFromBucket(state, owned.number)) {
             return sightings.requireNoneBeyondStored(end, owned.number, state, "an object that its bucket lacks");
         }
-        return Sightings.isTailFromDisks(state, owned.number)
+        return TailProbe.isTailFromDisks(state, owned.number)
                 ? sightings.requireNoneBeyondStored(end, owned.number, state, "the latest disk of one of its brokers")
                 : Done.now();
     }

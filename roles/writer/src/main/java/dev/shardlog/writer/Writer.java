@@ -2,13 +2,13 @@ package dev.shardlog.writer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.cluster.AskUnwritable;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.cluster.Preflight;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.status.AskUnwritable;
+import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.log.Batch;
 import dev.shardlog.log.ChainReader;
 import dev.shardlog.log.ShardLog;
@@ -63,7 +63,7 @@ public final class Writer {
     private final Intake intake;
     private final TailCache cache;
     private final TailServer tails;
-    private final Sightings sightings;
+    private final TailProbe sightings;
     private final Trigger flush;
     private final Trigger steer;
     private final List<ShardLog> staged = new ArrayList<>();
@@ -90,7 +90,7 @@ public final class Writer {
         this.intake = new Intake(loop, metadata, shards, contacts, tuning);
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
-        this.sightings = new Sightings(loop, network, shards);
+        this.sightings = new TailProbe(loop, network, shards);
         this.tables = new TableBudget(shards, tuning.tableBytes());
         this.takeovers = new Takeovers(
                 loop, metadata, new ChainReader(backends), tuning.log(), steering, sightings, tables, new Events());
@@ -152,7 +152,7 @@ public final class Writer {
 
     private OwnedShard gain(Shard shard) {
         OwnedShard owned = new OwnedShard(
-                shard.number(), shard.chain().epoch(), meters.of(shard.target()), new Progress(loop), aliases);
+                shard.number(), shard.chain().epoch(), meters.of(shard.target()), new StallTimer(loop), aliases);
         owned.order = shard.order();
         shards.add(owned);
         if (!metadata.state().layout().isEmpty()) {

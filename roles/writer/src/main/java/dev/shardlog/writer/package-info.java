@@ -6,7 +6,7 @@
  * when and where a shard's log is cut, a {@code LeadIn} warms the destination first, the {@code Linker} commits those
  * cuts, and the {@code TailServer} serves readers from the {@code TailCache}.
  *
- * <p>{@code Fallback} judges from each shard's {@code Progress} which backends to leave. {@code Contacts} measures the links to
+ * <p>{@code Fallback} judges from each shard's {@code StallTimer} which backends to leave. {@code Contacts} measures the links to
  * them, by which the metadata leader judges this writer, and {@code Meters} the traffic, which the guard of a plan watches.
  */
 package dev.shardlog.writer;

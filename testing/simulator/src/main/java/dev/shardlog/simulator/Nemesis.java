@@ -1,7 +1,7 @@
 package dev.shardlog.simulator;
 
 import dev.shardlog.cluster.ChainCommand;
-import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.World;

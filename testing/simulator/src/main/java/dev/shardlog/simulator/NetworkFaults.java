@@ -2,9 +2,9 @@ package dev.shardlog.simulator;
 
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Wire;
 import dev.shardlog.testkit.SimBucket;

@@ -55,7 +55,7 @@ public final class PartitionTrial {
             world.await(clients.order(onBrokers ? SimCluster.OBJECTS : SimCluster.BROKERS, clients.allShards()));
             world.runFor(Duration.ofMillis(random.nextInt(400)));
         }
-        Partition partition = Partition.draw(cluster, SteadyWrites.PRODUCER);
+        NetworkPartition partition = NetworkPartition.draw(cluster, SteadyWrites.PRODUCER);
         story += ", led by " + cluster.leader() + ", " + partition;
         try {
             Runnable heal = partition.impose(cluster);
@@ -86,15 +86,15 @@ public final class PartitionTrial {
         }
     }
 
-    private static boolean mustBeLive(SimCluster cluster, Partition partition, int shard) {
+    private static boolean mustBeLive(SimCluster cluster, NetworkPartition partition, int shard) {
         Segment open = requireNonNull(cluster.state().shard(shard).chain().open());
         List<String> holders =
                 open.placement().holders().stream().map(Placement.Holder::name).toList();
         return cluster.names(Role.WRITER).stream().anyMatch(writer -> {
             // Any service that reaches the bucket can seal and read any segment there.
             boolean objects = cluster.names(Role.OBJECT_LOG).stream()
-                    .anyMatch(service ->
-                            partition.connects(writer, service) && partition.connects(service, Partition.BUCKET));
+                    .anyMatch(service -> partition.connects(writer, service)
+                            && partition.connects(service, NetworkPartition.BUCKET));
             return partition.connects(writer, SteadyWrites.PRODUCER)
                     && reachesMost(partition, writer, cluster.names(Role.METADATA))
                     && (open.backend().equals(SimCluster.OBJECTS) ? objects : reachesMost(partition, writer, holders))
@@ -102,7 +102,7 @@ public final class PartitionTrial {
         });
     }
 
-    private static boolean reachesMost(Partition partition, String writer, List<String> servers) {
+    private static boolean reachesMost(NetworkPartition partition, String writer, List<String> servers) {
         return 2
                         * servers.stream()
                                 .filter(server -> partition.connects(writer, server))

@@ -3,7 +3,7 @@ package dev.shardlog.simulator;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.ConsumerCommand;
-import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.HashMap;

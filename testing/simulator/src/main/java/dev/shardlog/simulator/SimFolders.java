@@ -1,6 +1,6 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.indexer.IndexFolders;
+import dev.shardlog.indexer.resources.IndexFolders;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimDisk;

@@ -17,14 +17,14 @@ public final class SteadyWrites {
     /** The name of the process that writes. */
     public static final String PRODUCER = "steady";
 
-    private static final class Lane {
+    private static final class Sender {
         final Deque<Long> sentNs = new ArrayDeque<>();
         long longestNs;
     }
 
     private final World world;
     private final SimNode node;
-    private final List<Lane> lanes = new ArrayList<>();
+    private final List<Sender> senders = new ArrayList<>();
     private boolean writing = true;
 
     /** Each shard gets one write in each {@code period}. */
@@ -33,19 +33,20 @@ public final class SteadyWrites {
         this.node = world.start(PRODUCER);
         Router router = clients.router(node);
         for (int shard : clients.allShards()) {
-            Lane lane = new Lane();
-            lanes.add(lane);
+            Sender sender = new Sender();
+            senders.add(sender);
             String id = clients.idIn(shard);
             Producer producer = new Producer(node, router, ProducerOptions.DEFAULT.withPatience(Duration.ofHours(1)));
             node.every(period, () -> {
                 if (writing) {
                     List<Write> writes = List.of(clients.history().newWrite(-1 - shard, id, 0));
-                    lane.sentNs.addLast(world.nowNs());
+                    sender.sentNs.addLast(world.nowNs());
                     node.when(
                             producer.append(writes),
                             acks -> {
                                 clients.record(writes, acks);
-                                lane.longestNs = Math.max(lane.longestNs, world.nowNs() - lane.sentNs.removeFirst());
+                                sender.longestNs =
+                                        Math.max(sender.longestNs, world.nowNs() - sender.sentNs.removeFirst());
                             },
                             failure -> {
                                 throw new AssertionError("a producer failed for good", failure);
@@ -57,21 +58,21 @@ public final class SteadyWrites {
 
     /** The age of the shard's oldest write that is not acknowledged yet. */
     public Duration presentWait(int shard) {
-        Long oldestNs = lanes.get(shard).sentNs.peekFirst();
+        Long oldestNs = senders.get(shard).sentNs.peekFirst();
         return oldestNs == null ? Duration.ZERO : Duration.ofNanos(world.nowNs() - oldestNs);
     }
 
     /** Since {@link #forgetWaits}, and counting the writes that still wait. */
     public Duration longestWait(List<Integer> shards) {
         return Duration.ofNanos(shards.stream()
-                .mapToLong(shard ->
-                        Math.max(lanes.get(shard).longestNs, presentWait(shard).toNanos()))
+                .mapToLong(shard -> Math.max(
+                        senders.get(shard).longestNs, presentWait(shard).toNanos()))
                 .max()
                 .orElse(0));
     }
 
     public void forgetWaits() {
-        lanes.forEach(lane -> lane.longestNs = 0);
+        senders.forEach(sender -> sender.longestNs = 0);
     }
 
     public void kill() {
@@ -84,6 +85,6 @@ public final class SteadyWrites {
         world.runUntil(
                 Duration.ofMinutes(2),
                 "every write to be acknowledged",
-                () -> lanes.stream().allMatch(lane -> lane.sentNs.isEmpty()));
+                () -> senders.stream().allMatch(sender -> sender.sentNs.isEmpty()));
     }
 }

@@ -489,7 +489,8 @@ class AliasWritesTest {
     }
 
     private void cutFromOwnerOfShardZero(String node) {
-        Partition.of(List.of(node), List.of(scene.cluster.state().shard(0).owner()), true)
+        NetworkPartition.of(
+                        List.of(node), List.of(scene.cluster.state().shard(0).owner()), true)
                 .impose(scene.cluster);
     }
 

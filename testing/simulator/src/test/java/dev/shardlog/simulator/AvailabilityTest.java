@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Detour;
 import dev.shardlog.runtime.Condition;
@@ -46,7 +46,7 @@ final class AvailabilityTest {
     void aTakeoverThatIsStuckOnOneLinkMovesToAnotherWriter() {
         Scene scene = withTwoWriters(4, BROKERS);
         scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
-        Partition.of(List.of("writer-2"), List.of("broker-2"), true).impose(scene.cluster);
+        NetworkPartition.of(List.of("writer-2"), List.of("broker-2"), true).impose(scene.cluster);
         scene.cluster.names().forEach(scene.cluster::reboot);
 
         assertEveryShardWrites(scene, "shards leave a writer whose takeover lacks one link");
@@ -65,7 +65,8 @@ final class AvailabilityTest {
     @Test
     void aWriterThatIsLeavingTakesOverWhenNoOtherRuns() {
         Scene scene = withTwoWriters(2, BROKERS);
-        Partition.of(List.of("writer-1"), List.of("broker-1", "broker-2"), true).impose(scene.cluster);
+        NetworkPartition.of(List.of("writer-1"), List.of("broker-1", "broker-2"), true)
+                .impose(scene.cluster);
         scene.runMillis(1000);
         scene.world.await(scene.clients.commit(new MemberCommand.Dismiss("writer-2")));
         scene.cluster.node("writer-1").kill();
@@ -183,7 +184,7 @@ final class AvailabilityTest {
         Scene scene = new Scene(2, OBJECTS);
         scene.call(0).await();
         scene.switchTo(BROKERS);
-        Partition.of(List.of("coordinator-1"), scene.cluster.names(Role.BROKER), true)
+        NetworkPartition.of(List.of("coordinator-1"), scene.cluster.names(Role.BROKER), true)
                 .impose(scene.cluster);
         scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
 
@@ -329,7 +330,8 @@ final class AvailabilityTest {
     void theBalancerGivesNoShardToAWriterThatMissesTwoOfItsBrokers() {
         Scene scene = new Scene(1, new SimCluster.Shape(12, 3, 1, 1, 5, 1, 0, Duration.ofDays(1)), BROKERS);
         String added = scene.cluster.add(Role.WRITER);
-        Partition.of(List.of(added), List.of("broker-2", "broker-4"), true).impose(scene.cluster);
+        NetworkPartition.of(List.of(added), List.of("broker-2", "broker-4"), true)
+                .impose(scene.cluster);
         SteadyWrites writes = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(200));
         scene.runMillis(15_000);
 
@@ -364,7 +366,7 @@ final class AvailabilityTest {
             scene.cluster.node("object-log-1").kill();
         }
         List<String> missed = backendIsDead ? List.of("writer-1") : List.of("writer-1", "broker-2");
-        Partition.of(List.of("writer-2"), missed, false).impose(scene.cluster);
+        NetworkPartition.of(List.of("writer-2"), missed, false).impose(scene.cluster);
         scene.app.detach(scene.app
                 .network()
                 .call(

@@ -5,7 +5,7 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ChainCommand;
-import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.log.Segment;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;

@@ -16,7 +16,7 @@ class CutHealthTest {
     private final Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 1, Duration.ofHours(1)), BROKERS);
 
     private void cut(List<String> from, List<String> to) {
-        Partition.of(from, to, false).impose(scene.cluster);
+        NetworkPartition.of(from, to, false).impose(scene.cluster);
     }
 
     private String healthAt(String node) {

@@ -5,9 +5,9 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.CopyCommand;
-import dev.shardlog.cluster.Holdback;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.status.Holdback;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;

@@ -4,10 +4,10 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ConsumerCommand;
-import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
-import dev.shardlog.cluster.StoredTails;
+import dev.shardlog.cluster.backends.StoredTails;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;

@@ -5,9 +5,9 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.log.Segment;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.testkit.KnownBug;

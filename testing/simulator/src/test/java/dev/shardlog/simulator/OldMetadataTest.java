@@ -5,9 +5,9 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.MetadataClient;
-import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.client.MetadataClient;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;

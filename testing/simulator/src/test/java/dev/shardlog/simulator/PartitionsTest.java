@@ -25,7 +25,7 @@ class PartitionsTest {
     @ParameterizedTest
     @ValueSource(strings = {BROKERS, OBJECTS})
     void aLeaderThatIsCutOffFromTheWritersCostsUnderASecond(String to) {
-        check(to, cluster -> Partition.of(List.of(cluster.leader()), cluster.names(Role.WRITER), true));
+        check(to, cluster -> NetworkPartition.of(List.of(cluster.leader()), cluster.names(Role.WRITER), true));
     }
 
     @ParameterizedTest
@@ -56,13 +56,13 @@ class PartitionsTest {
                 .orElseThrow();
     }
 
-    private static Partition zoneOf(SimCluster cluster, String node) {
+    private static NetworkPartition zoneOf(SimCluster cluster, String node) {
         List<String> all = new ArrayList<>(cluster.names());
-        all.addAll(List.of(SteadyWrites.PRODUCER, Partition.BUCKET));
-        return Partition.of(cluster.zone(node), all, true);
+        all.addAll(List.of(SteadyWrites.PRODUCER, NetworkPartition.BUCKET));
+        return NetworkPartition.of(cluster.zone(node), all, true);
     }
 
-    private static void check(String to, Function<SimCluster, Partition> fault) {
+    private static void check(String to, Function<SimCluster, NetworkPartition> fault) {
         List<Waits> runs = LongStream.range(0, SEEDS)
                 .mapToObj(seed -> run(seed, to, fault))
                 .toList();
@@ -76,7 +76,7 @@ class PartitionsTest {
         });
     }
 
-    private static Waits run(long seed, String to, Function<SimCluster, Partition> fault) {
+    private static Waits run(long seed, String to, Function<SimCluster, NetworkPartition> fault) {
         World world = new World(seed);
         world.wires().skipEncoding();
         SimCluster cluster = new SimCluster(

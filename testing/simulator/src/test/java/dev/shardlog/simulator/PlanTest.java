@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.OrderCommand.Steer.Turn;
 import dev.shardlog.cluster.Pacing;
@@ -15,6 +14,7 @@ import dev.shardlog.cluster.Plan.Phase;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Traffic;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.CopyCommand;
-import dev.shardlog.cluster.Losses;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;

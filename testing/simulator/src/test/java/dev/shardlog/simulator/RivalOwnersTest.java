@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.broker.SealSegment;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.log.Link;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Ack;

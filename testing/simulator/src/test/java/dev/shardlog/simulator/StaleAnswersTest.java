@@ -57,7 +57,7 @@ class StaleAnswersTest {
         scene.runMillis(6000);
         String old = scene.owner(0);
         ProducerId producer = isKey ? ProducerId.claiming(7) : ProducerId.issue(scene.app);
-        Partition.of(List.of(old), scene.cluster.names(), true).impose(scene.cluster);
+        NetworkPartition.of(List.of(old), scene.cluster.names(), true).impose(scene.cluster);
         Scene.Call unlogged = scene.new Call(producer, 1, 0);
         var _ = unlogged.sendTo(old);
         scene.awaitTakeover(0, old);

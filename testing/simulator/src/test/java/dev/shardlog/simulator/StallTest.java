@@ -6,9 +6,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Latency;
@@ -57,7 +57,7 @@ class StallTest {
         }
 
         Runnable cut(List<String> from, List<String> to, boolean bothWays) {
-            return Partition.of(from, to, bothWays).impose(cluster);
+            return NetworkPartition.of(from, to, bothWays).impose(cluster);
         }
 
         Duration longestWaitFor(Duration period) {
@@ -359,7 +359,7 @@ class StallTest {
         List<String> zone = day.cluster.zone("writer-" + seed);
         boolean hasLeader = zone.contains(day.cluster.leader());
         List<String> rest = Stream.concat(
-                        day.cluster.names().stream(), Stream.of(SteadyWrites.PRODUCER, Partition.BUCKET))
+                        day.cluster.names().stream(), Stream.of(SteadyWrites.PRODUCER, NetworkPartition.BUCKET))
                 .toList();
         Runnable heal = day.cut(zone, rest, true);
         assertThat(day.longestWaitFor(ofSeconds(20))).isLessThan(hasLeader ? ofSeconds(2) : SECOND);
@@ -378,7 +378,7 @@ class StallTest {
                 .filter(name -> cluster.roleOf(name) != Role.COORDINATOR)
                 .toList();
         assertThat(cluster.zone("writer-1")).hasSize(zone.size() + 1);
-        Partition.of(zone, cluster.names(), true).impose(cluster);
+        NetworkPartition.of(zone, cluster.names(), true).impose(cluster);
         scene.runMillis(5000);
 
         assertThat(writes.longestWait(scene.clients.allShards())).isLessThan(ofSeconds(2));

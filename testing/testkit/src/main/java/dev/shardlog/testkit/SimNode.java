@@ -157,7 +157,7 @@ public final class SimNode implements Loop {
     }
 
     @Override
-    public Worker worker(String lane) {
+    public Worker worker(String job) {
         return new Worker() {
             private long freeAtNs = nowNs();
 

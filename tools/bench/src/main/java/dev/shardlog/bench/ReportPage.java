@@ -15,8 +15,8 @@ public final class ReportPage {
     private static final int LEFT = 64;
     private static final int WAITS_HEIGHT = 300;
     private static final int RATE_HEIGHT = 110;
-    private static final int LANE_HEIGHT = 18;
-    private static final int LANES = 6;
+    private static final int ROW_HEIGHT = 18;
+    private static final int ROWS = 6;
     private static final int GAP = 34;
 
     /** The scale of waits is logarithmic, from 1 ms over this many decades. Longer waits lie on its top edge. */
@@ -73,7 +73,7 @@ public final class ReportPage {
                                 .map(hit -> new Band("fault", hit.id(), hit.what(), hit.fromS(), hit.toS())))
                 .sorted(Comparator.comparingDouble(Band::fromS))
                 .toList();
-        int waitsBottom = LANE_HEIGHT * (1 + Math.min(LANES, bands.size())) + WAITS_HEIGHT;
+        int waitsBottom = ROW_HEIGHT * (1 + Math.min(ROWS, bands.size())) + WAITS_HEIGHT;
         int bottom = waitsBottom + GAP + RATE_HEIGHT;
         for (int decade = 0; decade <= DECADES; decade++) {
             rule(waitsBottom - (double) WAITS_HEIGHT * decade / DECADES, format("%,.0f ms", Math.pow(10, decade)));
@@ -88,7 +88,7 @@ public final class ReportPage {
             svg.append(format("<text x='%.1f' y='%d'>%d s</text>%n", x(second), bottom + 16, second));
         }
         for (int i = 0; i < bands.size(); i++) {
-            band(bands.get(i), LANE_HEIGHT * (i % LANES), bottom);
+            band(bands.get(i), ROW_HEIGHT * (i % ROWS), bottom);
         }
         trace("max", second -> waitsBottom - height(second.max()));
         trace("p50", second -> waitsBottom - height(second.p50()));

@@ -22,7 +22,7 @@ import java.time.Duration;
  * <pre>
  * lock               locked while a process uses the folder
  * owner, owner.copy  the {@link FolderLabel}
- * seen-version       the {@link dev.shardlog.cluster.SeenVersion}
+ * seen-version       the {@link dev.shardlog.cluster.client.SeenVersion}
  * state/             the role's files
  * </pre>
  */

@@ -7,7 +7,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import dev.shardlog.cluster.ClusterClock;
+import dev.shardlog.cluster.client.ClusterClock;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
 import java.io.File;
@@ -79,7 +79,7 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"documents", "query", "index", "indexer", "gateway"})
+    @ValueSource(strings = {"cluster", "objectlog", "documents", "query", "index", "indexer", "gateway"})
     void aModulesPackagesFormNoCycle(String module) {
         slices().matching("dev.shardlog.(**)")
                 .should()

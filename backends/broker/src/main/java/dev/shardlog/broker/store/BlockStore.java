@@ -99,12 +99,12 @@ public final class BlockStore {
     }
 
     /** The offsets that are synced, and not known to be damaged. */
-    public Ranges held(SegmentId segment) {
+    public OffsetSet held(SegmentId segment) {
         return catalog.held(segment);
     }
 
     /** The offsets that this disk is known to have held, and has lost. */
-    public Ranges damaged(SegmentId segment) {
+    public OffsetSet damaged(SegmentId segment) {
         return catalog.damaged(segment);
     }
 
@@ -128,11 +128,11 @@ public final class BlockStore {
         catalog.adopt(id, 0);
     }
 
-    void expect(SegmentId segment, Ranges offsets) {
+    void expect(SegmentId segment, OffsetSet offsets) {
         catalog.expect(segment, offsets);
     }
 
-    Ranges heldOrDamaged(SegmentId segment) {
+    OffsetSet heldOrDamaged(SegmentId segment) {
         return catalog.heldOrDamaged(segment);
     }
 
@@ -140,7 +140,7 @@ public final class BlockStore {
         return catalog.sum(file -> file.extents.size()) == 0;
     }
 
-    public Ranges missingBelow(SegmentId segment, long length) {
+    public OffsetSet missingBelow(SegmentId segment, long length) {
         return catalog.missingBelow(segment, length);
     }
 

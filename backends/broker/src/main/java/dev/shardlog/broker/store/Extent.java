@@ -44,7 +44,7 @@ final class Extent {
     int indexAt;
 
     /** The offsets that have failed their checksums. */
-    Ranges damaged = Ranges.NONE;
+    OffsetSet damaged = OffsetSet.NONE;
 
     Extent(long file, long mask, SegmentId segment, long from) {
         this.file = file;
@@ -91,8 +91,8 @@ final class Extent {
         indexAt = position;
     }
 
-    Ranges intact() {
-        return Ranges.of(from, to).minus(damaged);
+    OffsetSet intact() {
+        return OffsetSet.of(from, to).minus(damaged);
     }
 
     /** A copy that a worker may read while this one changes. */

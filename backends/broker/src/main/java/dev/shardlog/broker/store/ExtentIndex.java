@@ -31,7 +31,7 @@ final class ExtentIndex {
         final List<Extent> extents = new ArrayList<>(2);
 
         /** Outlives the extents that it was found in, so that damage never turns into "absent". */
-        Ranges damaged = Ranges.NONE;
+        OffsetSet damaged = OffsetSet.NONE;
 
         /** Everything below this is held. It saves adding up the extents of old segments again and again. */
         long wholeBelow;
@@ -135,7 +135,7 @@ final class ExtentIndex {
 
     /** Puts what a scan found in place of a file's extents. Whatever else they listed is lost to damage. */
     void salvaged(DataFile file, FileScan scan) {
-        file.extents.forEach(extent -> expect(extent.segment, Ranges.of(extent.from, extent.to)));
+        file.extents.forEach(extent -> expect(extent.segment, OffsetSet.of(extent.from, extent.to)));
         empty(file);
         scan.index().extents().forEach(this::add);
         keep(file, scan);
@@ -163,7 +163,7 @@ final class ExtentIndex {
     }
 
     /** Notes that these offsets were synced here once, so that any which are not held count as damaged. */
-    void expect(SegmentId segment, Ranges offsets) {
+    void expect(SegmentId segment, OffsetSet offsets) {
         Holding holding = holdingOf(segment);
         holding.damaged = holding.damaged.plus(offsets);
         holding.wholeBelow = 0;
@@ -197,11 +197,11 @@ final class ExtentIndex {
         return holding == null ? List.of() : holding.extents;
     }
 
-    Ranges held(SegmentId segment) {
-        return new Ranges(extents(segment).stream()
-                .<Ranges.Span>mapMulti((extent, spans) -> {
+    OffsetSet held(SegmentId segment) {
+        return new OffsetSet(extents(segment).stream()
+                .<OffsetSet.Span>mapMulti((extent, spans) -> {
                     if (extent.damaged.isEmpty()) {
-                        spans.accept(new Ranges.Span(extent.from, extent.to));
+                        spans.accept(new OffsetSet.Span(extent.from, extent.to));
                     } else {
                         extent.intact().spans().forEach(spans);
                     }
@@ -209,26 +209,26 @@ final class ExtentIndex {
                 .toList());
     }
 
-    Ranges damaged(SegmentId segment) {
+    OffsetSet damaged(SegmentId segment) {
         Holding holding = holdings.get(segment);
-        return holding == null || holding.damaged.isEmpty() ? Ranges.NONE : holding.damaged.minus(held(segment));
+        return holding == null || holding.damaged.isEmpty() ? OffsetSet.NONE : holding.damaged.minus(held(segment));
     }
 
-    Ranges heldOrDamaged(SegmentId segment) {
+    OffsetSet heldOrDamaged(SegmentId segment) {
         Holding holding = holdings.get(segment);
         return holding == null || holding.damaged.isEmpty() ? held(segment) : holding.damaged.plus(held(segment));
     }
 
-    Ranges missingBelow(SegmentId segment, long length) {
+    OffsetSet missingBelow(SegmentId segment, long length) {
         Holding holding = holdings.get(segment);
         if (holding == null) {
-            return Ranges.of(0, length);
+            return OffsetSet.of(0, length);
         }
         if (holding.wholeBelow >= length) {
-            return Ranges.NONE;
+            return OffsetSet.NONE;
         }
-        Ranges held = held(segment);
+        OffsetSet held = held(segment);
         holding.wholeBelow = held.reachFrom(0);
-        return Ranges.of(0, length).minus(held);
+        return OffsetSet.of(0, length).minus(held);
     }
 }

@@ -29,7 +29,7 @@ final class Gather {
     /** Asks for the wants in order, until about {@code maxBytes} are collected. */
     record Job(List<Want> wants, int maxBytes) {}
 
-    record Damage(Extent extent, Ranges offsets) {}
+    record Damage(Extent extent, OffsetSet offsets) {}
 
     /**
      * The undamaged blocks of a job, in order, and what is missing between them.
@@ -109,7 +109,7 @@ final class Gather {
             Extent extent = want.extent();
             byte[] runs = FileIndex.runsOf(in, open(want), extent);
             if (runs == null) {
-                damage.add(new Damage(extent, Ranges.of(extent.from, extent.to)));
+                damage.add(new Damage(extent, OffsetSet.of(extent.from, extent.to)));
                 continue;
             }
             for (int run = 0; run < extent.runCount && Extent.offsetOf(runs, run) < want.to(); run++) {
@@ -151,7 +151,7 @@ final class Gather {
         for (long offset = piece.from(); offset < Math.min(piece.to(), want.to()); ) {
             Block block = BlockMask.parse(piece.bytes(), at, want.extent().mask);
             if (block == null || block.offset() != offset || !block.segment().equals(want.extent().segment)) {
-                result.damage().add(new Damage(want.extent(), Ranges.of(offset, piece.to())));
+                result.damage().add(new Damage(want.extent(), OffsetSet.of(offset, piece.to())));
                 return;
             }
             at += block.size();

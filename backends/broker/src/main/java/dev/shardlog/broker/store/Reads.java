@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves reads on workers of their own. Reads that wait together are gathered together. */
 final class Reads {
-    private static final int LANES = 5;
+    private static final int SLOTS = 5;
 
     private static final int MAX_WAITING = 4096;
     private static final int MAX_WAITING_OVERSIZED = 16;
@@ -30,8 +30,8 @@ final class Reads {
     private static final int BATCH_BYTES = 8 << 20;
     private static final int MAX_EXTENTS = 32;
 
-    /** What a lane holds at most. A read that needs more by itself has a lane alone, and only one does at a time. */
-    private static final int LANE_BYTES = BATCH_BYTES + MAX_READ_BYTES;
+    /** What a slot holds at most. A read that needs more by itself has a slot alone, and only one does at a time. */
+    private static final int SLOT_BYTES = BATCH_BYTES + MAX_READ_BYTES;
 
     /** @param neededBytes what it was found to take, or at first what it asks for */
     private record Read(
@@ -48,22 +48,22 @@ final class Reads {
         }
 
         boolean isOversized() {
-            return neededBytes > LANE_BYTES;
+            return neededBytes > SLOT_BYTES;
         }
 
-        /** Such reads go first, one lane is kept for them, and they wait for no prefetch. */
+        /** Such reads go first, one slot is kept for them, and they wait for no prefetch. */
         boolean isSmall() {
             return maxBytes <= BlockStore.SMALL_READ_BYTES;
         }
     }
 
-    private record Lane(Worker worker, Gather gather) {}
+    private record Slot(Worker worker, Gather gather) {}
 
     private record Answer(byte[] joined, List<Gather.Damage> damage, long neededBytes) {}
 
     private final Loop loop;
     private final ExtentIndex catalog;
-    private final Deque<Lane> idle = new ArrayDeque<>();
+    private final Deque<Slot> idle = new ArrayDeque<>();
     private final Deque<Read> waiting = new ArrayDeque<>();
     private final Deque<Read> waitingSmall = new ArrayDeque<>();
     private final Deque<Read> waitingOversized = new ArrayDeque<>();
@@ -76,8 +76,8 @@ final class Reads {
         this.catalog = catalog;
         this.prefetcher = new Prefetcher(loop, disk, tuning);
         this.dispatch = new Trigger(loop, Duration.ZERO, this::dispatch);
-        for (int lane = 0; lane < LANES; lane++) {
-            idle.add(new Lane(loop.worker("read-" + lane), new Gather(disk, tuning.ioBytes())));
+        for (int slot = 0; slot < SLOTS; slot++) {
+            idle.add(new Slot(loop.worker("read-" + slot), new Gather(disk, tuning.ioBytes())));
         }
     }
 
@@ -102,7 +102,7 @@ final class Reads {
         dispatch(waiting, 1);
     }
 
-    private void dispatch(Deque<Read> queue, int lanesToSpare) {
+    private void dispatch(Deque<Read> queue, int slotsToSpare) {
         // Their readers have given up.
         while (!queue.isEmpty()
                 && loop.hasElapsed(queue.element().queuedNs(), loop.timings().brokerRead())) {
@@ -110,12 +110,12 @@ final class Reads {
                     .answer()
                     .completeExceptionally(new Failure(Failure.Kind.OVERLOADED, "a read waited too long"));
         }
-        while (idle.size() > lanesToSpare
+        while (idle.size() > slotsToSpare
                 && !queue.isEmpty()
                 && !(readingOversized && queue.element().isOversized())) {
             List<Read> reads = new ArrayList<>();
             List<Gather.Job> jobs = new ArrayList<>();
-            int share = Math.ceilDiv(queue.size(), idle.size() - lanesToSpare);
+            int share = Math.ceilDiv(queue.size(), idle.size() - slotsToSpare);
             for (long bytes = 0; !queue.isEmpty() && reads.size() < share && bytes < BATCH_BYTES; ) {
                 Read read = queue.remove();
                 reads.add(read);
@@ -153,7 +153,7 @@ final class Reads {
         return null;
     }
 
-    private void start(Lane lane, List<Read> reads, List<Gather.Job> jobs) {
+    private void start(Slot slot, List<Read> reads, List<Gather.Job> jobs) {
         List<Gather.Want> wants =
                 jobs.stream().flatMap(job -> job.wants().stream()).toList();
         List<DataFile> pinned = wants.stream().map(this::fileOf).toList();
@@ -166,8 +166,8 @@ final class Reads {
                         .map(want -> prefetcher.prepare(fileOf(want), want))
                         .toList());
         CompletableFuture<List<Answer>> gathered =
-                prepared.thenCompose(ready -> lane.worker().run(() -> {
-                    List<Gather.Result> results = lane.gather().run(jobs, oversized ? Long.MAX_VALUE : LANE_BYTES);
+                prepared.thenCompose(ready -> slot.worker().run(() -> {
+                    List<Gather.Result> results = slot.gather().run(jobs, oversized ? Long.MAX_VALUE : SLOT_BYTES);
                     return IntStream.range(0, reads.size())
                             .mapToObj(index -> answer(reads.get(index), results.get(index)))
                             .toList();
@@ -177,7 +177,7 @@ final class Reads {
                 answers -> {
                     answers.forEach(answer -> answer.damage().forEach(catalog::markDamaged));
                     pinned.forEach(file -> file.pins--);
-                    idle.addFirst(lane);
+                    idle.addFirst(slot);
                     readingOversized &= !oversized;
                     List<Read> leftOut = new ArrayList<>();
                     for (int index = 0; index < reads.size(); index++) {

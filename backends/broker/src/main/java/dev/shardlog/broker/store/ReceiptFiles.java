@@ -45,7 +45,7 @@ public final class ReceiptFiles {
     private static final int MAX_BYTES = 16 << 20;
     private static final int MAX_RUNS = 64;
 
-    record Synced(SegmentId segment, Ranges offsets) {}
+    record Synced(SegmentId segment, OffsetSet offsets) {}
 
     record Contents(List<Long> runsSinceEmpty, List<Synced> synced) {
         static final Contents NOTHING = new Contents(List.of(), List.of());
@@ -60,7 +60,7 @@ public final class ReceiptFiles {
     private final Supplier<Collection<SegmentId>> appendedTo;
     private final Worker worker;
     private final ReceiptLog log;
-    private final Map<SegmentId, Ranges> inherited = new TreeMap<>();
+    private final Map<SegmentId, OffsetSet> inherited = new TreeMap<>();
     private final @Nullable Contents[] durable = new Contents[NAMES.size()];
     private List<Long> runsSinceEmpty = List.of();
     private int slot;
@@ -91,7 +91,7 @@ public final class ReceiptFiles {
             List<Contents> found = folder.lists();
             for (Contents contents : found) {
                 for (Synced synced : contents.synced()) {
-                    inherited.merge(synced.segment(), synced.offsets(), Ranges::plus);
+                    inherited.merge(synced.segment(), synced.offsets(), OffsetSet::plus);
                 }
             }
             inherited.forEach(store::expect);
@@ -129,7 +129,7 @@ public final class ReceiptFiles {
      */
     public long unsureFrom(SegmentId segment) {
         return store.beganDamaged()
-                ? inherited.getOrDefault(segment, Ranges.NONE).end()
+                ? inherited.getOrDefault(segment, OffsetSet.NONE).end()
                 : Long.MAX_VALUE;
     }
 
@@ -215,7 +215,7 @@ public final class ReceiptFiles {
     private Contents contents() {
         inherited.keySet().removeIf(isOpen.negate());
         // What earlier runs wrote is passed on unchanged, so that a restart forgets nothing.
-        Map<SegmentId, Ranges> synced = new TreeMap<>(inherited);
+        Map<SegmentId, OffsetSet> synced = new TreeMap<>(inherited);
         appendedTo.get().forEach(segment -> synced.put(segment, store.heldOrDamaged(segment)));
         return new Contents(
                 runsSinceEmpty,

@@ -165,8 +165,8 @@ final class ReceiptLog {
     }
 
     /** What the sound receipts say, under whichever of the receipts' names they lie. */
-    static Map<SegmentId, Ranges> load(Disk disk) throws IOException {
-        Map<SegmentId, Ranges> found = new TreeMap<>();
+    static Map<SegmentId, OffsetSet> load(Disk disk) throws IOException {
+        Map<SegmentId, OffsetSet> found = new TreeMap<>();
         for (String name : ReceiptFiles.namesOn(disk)) {
             try (Disk.File file = disk.open(name)) {
                 for (long page = 0; page < file.size(); page += Disk.SECTOR_BYTES) {
@@ -176,7 +176,7 @@ final class ReceiptLog {
                         if (in.getInt(at) == checkOf(in.array(), at)) {
                             in.position(at + Bytes.CRC_BYTES);
                             SegmentId segment = new SegmentId(in.getInt(), in.getInt(), in.getInt());
-                            found.merge(segment, Ranges.of(in.getLong(), in.getLong()), Ranges::plus);
+                            found.merge(segment, OffsetSet.of(in.getLong(), in.getLong()), OffsetSet::plus);
                         }
                     }
                 }

@@ -19,7 +19,7 @@ final class Startup {
     record Found(FileIndex index, long sizeBytes, @Nullable FileScan scan) {}
 
     /** A full disk has thousands of files, and each costs two small reads that the disk can overlap with others. */
-    private static final int LANES = 8;
+    private static final int WORKERS = 8;
 
     private final Disk disk;
     private final PageReader in;
@@ -35,11 +35,11 @@ final class Startup {
         long unusedId = loop.random().nextLong();
         return loop.worker("startup")
                 .run(() -> list(disk, unusedId))
-                .thenCompose(names -> Futures.all(IntStream.range(0, LANES)
-                        .mapToObj(lane -> {
-                            List<String> share =
-                                    names.subList(lane * names.size() / LANES, (lane + 1) * names.size() / LANES);
-                            return loop.worker("startup-" + lane).run(() -> new Startup(disk, ioBytes).load(share));
+                .thenCompose(names -> Futures.all(IntStream.range(0, WORKERS)
+                        .mapToObj(worker -> {
+                            List<String> share = names.subList(
+                                    worker * names.size() / WORKERS, (worker + 1) * names.size() / WORKERS);
+                            return loop.worker("startup-" + worker).run(() -> new Startup(disk, ioBytes).load(share));
                         })
                         .toList()))
                 .thenApply(shares -> shares.stream().flatMap(List::stream).toList());

@@ -191,7 +191,7 @@ class StoredFormatTest {
         bench.restart();
 
         assertThat(bench.store.held(VICTIM).spans()).isEmpty();
-        assertThat(bench.store.held(new SegmentId(0, 1, 0))).isEqualTo(Ranges.of(0, 40));
+        assertThat(bench.store.held(new SegmentId(0, 1, 0))).isEqualTo(OffsetSet.of(0, 40));
     }
 
     @Test
@@ -274,7 +274,7 @@ class StoredFormatTest {
         bench.restart();
         assertThat(bench.store.held(new SegmentId(0, 2, 5)).isEmpty()).isFalse();
         bench.world.runFor(Duration.ofSeconds(3));
-        assertThat(bench.store.damaged(new SegmentId(0, 2, 5))).isEqualTo(Ranges.of(1L << 33, (1L << 33) + 2));
+        assertThat(bench.store.damaged(new SegmentId(0, 2, 5))).isEqualTo(OffsetSet.of(1L << 33, (1L << 33) + 2));
     }
 
     @Test

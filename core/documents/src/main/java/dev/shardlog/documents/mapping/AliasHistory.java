@@ -3,8 +3,8 @@ package dev.shardlog.documents.mapping;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.runtime.Wire;
 import java.util.List;

@@ -70,7 +70,7 @@ public final class LiveColumns implements AutoCloseable {
      *
      * @param documents called by the writer for each view
      */
-    public SegmentColumns prepare(LeafReader reader, Supplier<Documents> documents) throws IOException {
+    public SegmentColumns prepare(LeafReader reader, Supplier<SegmentDocuments> documents) throws IOException {
         Set<String> changing = new HashSet<>();
         segments.forEach(other -> other.writers.forEach((field, writer) -> {
             if (writer.column().changed().count() > 0) {

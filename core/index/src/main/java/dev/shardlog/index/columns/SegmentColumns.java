@@ -9,7 +9,7 @@ import org.apache.lucene.util.FixedBitSet;
 /** A segment, and all about it that changes. Only {@link LiveColumns} changes that, and only a {@link View} shows it. */
 public final class SegmentColumns {
     private final LeafReader reader;
-    private final Supplier<Documents> documents;
+    private final Supplier<SegmentDocuments> documents;
 
     /** The fields that have changed, or are likely to. */
     final Map<String, ColumnWriter> writers = new ConcurrentHashMap<>();
@@ -21,7 +21,7 @@ public final class SegmentColumns {
     private boolean liveIsShown;
     private int liveCount;
 
-    SegmentColumns(LeafReader reader, Supplier<Documents> documents) {
+    SegmentColumns(LeafReader reader, Supplier<SegmentDocuments> documents) {
         this.reader = reader;
         this.documents = documents;
         this.live = new FixedBitSet(reader.maxDoc());
@@ -42,7 +42,7 @@ public final class SegmentColumns {
         return bytes;
     }
 
-    Documents showDocuments() {
+    SegmentDocuments showDocuments() {
         return documents.get();
     }
 

@@ -51,7 +51,7 @@ public final class View implements AutoCloseable {
         private final Revision revision;
         private final FixedBitSet live;
         private final int liveCount;
-        private final Documents documents;
+        private final SegmentDocuments documents;
 
         private Leaf(SegmentColumns segment, Revision revision) {
             this.segment = segment;
@@ -84,7 +84,7 @@ public final class View implements AutoCloseable {
             return new ColumnReader(column, revision);
         }
 
-        public Documents documents() {
+        public SegmentDocuments documents() {
             return documents;
         }
 

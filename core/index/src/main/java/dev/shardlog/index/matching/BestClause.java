@@ -52,7 +52,7 @@ public record BestClause(List<Clause> any, float tieBreaker) implements Clause {
         }
 
         @Override
-        void describe(Rivals rivals) throws IOException {
+        void describe(MaxScoreFilter rivals) throws IOException {
             for (Matcher matcher : any) {
                 matcher.describe(rivals);
             }

@@ -70,7 +70,7 @@ public record BoolClause(
         }
 
         @Override
-        void describe(Rivals rivals) throws IOException {
+        void describe(MaxScoreFilter rivals) throws IOException {
             if (all.size() == 1 && all.getFirst().approximation() == null) {
                 // Its filters may tell where it matches, as a phrase's words do.
                 super.describe(rivals);

@@ -46,13 +46,13 @@ public abstract class Matcher {
     }
 
     /** Tells what it can add to a score, and where. */
-    void describe(Rivals rivals) throws IOException {
+    void describe(MaxScoreFilter rivals) throws IOException {
         rivals.add(this, bestScore());
     }
 
     /** What finds the documents that may reach a score. */
     public ScoreFilter rivals() throws IOException {
-        Rivals rivals = new Rivals();
+        MaxScoreFilter rivals = new MaxScoreFilter();
         describe(rivals);
         return rivals;
     }

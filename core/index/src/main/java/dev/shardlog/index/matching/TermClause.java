@@ -91,7 +91,7 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
         }
 
         @Override
-        void describe(Rivals rivals) {
+        void describe(MaxScoreFilter rivals) {
             rivals.add(this, usual, peaks, best);
         }
     }

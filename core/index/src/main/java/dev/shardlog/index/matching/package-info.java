@@ -3,7 +3,7 @@
  *
  * <p>A query is a tree of {@code Clause}s, each of which opens a {@code Matcher} on a {@code SearchedSegment}. Matchers pass a
  * {@code Window} of documents among them. Terms come from decoded {@code Postings}, and values from columns, both kept in
- * the {@code SegmentCache}. Any other query is left to Lucene, by a {@code LuceneClause}. {@code Rivals} rules out the
+ * the {@code SegmentCache}. Any other query is left to Lucene, by a {@code LuceneClause}. {@code MaxScoreFilter} rules out the
  * matches that cannot reach a score, without scoring them.
  */
 package dev.shardlog.index.matching;

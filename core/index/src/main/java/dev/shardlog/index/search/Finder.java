@@ -5,7 +5,7 @@ import dev.shardlog.index.columns.View;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.SegmentCache;
 import dev.shardlog.index.store.Schema;
-import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.runtime.Failure;

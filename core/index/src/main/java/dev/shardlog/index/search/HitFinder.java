@@ -1,11 +1,11 @@
 package dev.shardlog.index.search;
 
 import dev.shardlog.documents.writes.Document;
-import dev.shardlog.index.columns.Documents;
+import dev.shardlog.index.columns.SegmentDocuments;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.Matcher;
 import dev.shardlog.index.matching.SearchedSegment;
-import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SourceFilter;
@@ -84,7 +84,7 @@ final class HitFinder {
         if (search.scored() && !Float.isFinite(hit.score())) {
             throw Failure.invalid("the boosts are so large that a score overflows");
         }
-        Documents documents = hit.segment().leaf().documents();
+        SegmentDocuments documents = hit.segment().leaf().documents();
         Document whole = filter == null ? documents.withoutSource(hit.doc()) : documents.read(hit.doc());
         byte[] source = filter == null ? whole.source() : budget.filtering.apply(filter, whole.source());
         List<Key> keys = List.copyOf(hit.keys().subList(0, search.sort().size()));

@@ -25,7 +25,7 @@ public final class Dictionary {
     private static final int MOST_BYTES = 64 << 10;
     private static final int SAMPLE_BYTES_PER_BYTE = 16;
 
-    /** Those that no thread is using. They are no thread's own, since idle lanes end, and no collection frees a context's native memory. */
+    /** Those that no thread is using. They are no thread's own, since idle workers end, and no collection frees a context's native memory. */
     private static final Deque<ZstdDecompressCtx> WITH = new ConcurrentLinkedDeque<>();
 
     private static final Deque<ZstdDecompressCtx> WITHOUT = new ConcurrentLinkedDeque<>();

@@ -24,7 +24,7 @@ public record Row(byte[] bytes) {
     private static final int SHARD_AND_KEY = TEXT_BYTES + 4;
     private static final int KEY = SHARD_AND_KEY + 4;
 
-    public static Row of(Key key, int shard, long version, long seqNo, Cut cut) {
+    public static Row of(DocumentKey key, int shard, long version, long seqNo, Cut cut) {
         int keyBytes = key.bytes().length;
         byte[] bytes = new byte[KEY + keyBytes + cut.skeleton().length];
         System.arraycopy(cut.textHash(), 0, bytes, HASH, Cut.HASH_BYTES);
@@ -73,11 +73,11 @@ public record Row(byte[] bytes) {
         return Bytes.getInt(bytes, SHARD_AND_KEY) >>> Short.SIZE;
     }
 
-    public Key key() {
-        return new Key(Arrays.copyOfRange(bytes, KEY, keyEnd()));
+    public DocumentKey key() {
+        return new DocumentKey(Arrays.copyOfRange(bytes, KEY, keyEnd()));
     }
 
-    public boolean has(Key key) {
+    public boolean has(DocumentKey key) {
         return Arrays.equals(bytes, KEY, keyEnd(), key.bytes(), 0, key.bytes().length);
     }
 

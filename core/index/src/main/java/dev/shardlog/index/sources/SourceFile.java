@@ -144,7 +144,7 @@ public final class SourceFile implements Closeable {
         }
 
         /** The first document that is wanted, of the few whose keys have a hash like this one's; or -1. */
-        public int find(Key key, Candidate candidate) throws IOException {
+        public int find(DocumentKey key, Candidate candidate) throws IOException {
             int bits = (int) key.hash();
             for (int slot = firstSlot(key.hash(), slots); ; slot = slot + 1 == slots ? 0 : slot + 1) {
                 int held = file.readInt(keysAt + (long) slot * Integer.BYTES);

@@ -8,7 +8,7 @@ import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.StoredDocument;
-import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.store.ColumnChanges.Edit;
 import dev.shardlog.index.store.PendingDocuments.Pending;
@@ -62,7 +62,10 @@ final class DocumentTable implements Documents {
 
     /** A write looks its document up and then changes it, and the second step need not search again. */
     private record Lookup(
-            String scope, String id, Key key, @Nullable Found found) {}
+            String scope,
+            String id,
+            DocumentKey key,
+            @Nullable Found found) {}
 
     /** The latest mapping that a write has come with since the opening, and the shards that have not dropped those writes. */
     private static final class Written {
@@ -114,7 +117,7 @@ final class DocumentTable implements Documents {
         if (known != null && known.id.equals(id) && known.scope.equals(scope)) {
             return known;
         }
-        Key key = Key.of(scope, id);
+        DocumentKey key = DocumentKey.of(scope, id);
         Pending waiting = pending.get(key);
         if (waiting != null) {
             return new Lookup(scope, id, key, new Found(waiting.row, waiting, null, readBytes));
@@ -233,7 +236,7 @@ final class DocumentTable implements Documents {
         last = null;
         int doc = segment.installed++;
         Row offered = segment.reader.row(doc);
-        Key key = offered.key();
+        DocumentKey key = offered.key();
         Pending waiting = pending.get(key);
         Place old = waiting != null && waiting.unseen ? null : shown.find(key);
         Place here = new Place(segment, doc, offered);

@@ -1,6 +1,6 @@
 package dev.shardlog.index.store;
 
-import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.SourceFile;
 import dev.shardlog.index.store.TableSegment.Place;
 import java.io.IOException;
@@ -58,7 +58,7 @@ final class KeyHints {
 
     /** Null says nothing about the key. */
     @Nullable
-    Place find(Key key) throws IOException {
+    Place find(DocumentKey key) throws IOException {
         long hint = slots[slotOf(key.hash())];
         if (hint == 0 || !isFor(hint, key.hash())) {
             return null;
@@ -68,7 +68,7 @@ final class KeyHints {
     }
 
     /** @param documents how many are live in all */
-    void note(Key key, TableSegment segment, int doc, long documents) {
+    void note(DocumentKey key, TableSegment segment, int doc, long documents) {
         if (segment.number == 0) {
             return;
         }

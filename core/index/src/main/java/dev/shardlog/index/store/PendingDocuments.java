@@ -1,6 +1,6 @@
 package dev.shardlog.index.store;
 
-import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,7 +18,7 @@ final class PendingDocuments {
     private static final int OVERHEAD_BYTES = 256;
 
     static final class Pending {
-        final Key key;
+        final DocumentKey key;
         final int shard;
         Row row;
         byte[] text;
@@ -32,7 +32,7 @@ final class PendingDocuments {
         /** True only if it is certain that views show no state of it. */
         boolean unseen;
 
-        private Pending(Key key, Row row, byte[] text, long since) {
+        private Pending(DocumentKey key, Row row, byte[] text, long since) {
             this.key = key;
             this.shard = row.shard();
             this.row = row;
@@ -45,7 +45,7 @@ final class PendingDocuments {
         }
     }
 
-    private final Map<Key, Pending> byKey = new LinkedHashMap<>();
+    private final Map<DocumentKey, Pending> byKey = new LinkedHashMap<>();
     private final Set<Pending> notes = new LinkedHashSet<>();
 
     /** By shard, the least {@link Pending#since}. */
@@ -56,7 +56,7 @@ final class PendingDocuments {
     private long frozenBytes;
 
     @Nullable
-    Pending get(Key key) {
+    Pending get(DocumentKey key) {
         return byKey.get(key);
     }
 
@@ -68,7 +68,7 @@ final class PendingDocuments {
         return notes;
     }
 
-    Pending add(Key key, Row row, byte[] text, long since) {
+    Pending add(DocumentKey key, Row row, byte[] text, long since) {
         Pending pending = new Pending(key, row, text, since);
         byKey.put(key, pending);
         if (since == NEVER) {

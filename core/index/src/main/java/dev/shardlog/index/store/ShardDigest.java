@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.sources.Row;
-import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.runtime.Bytes;
 import java.io.IOException;
 import java.math.BigInteger;

@@ -2,7 +2,7 @@ package dev.shardlog.index.store;
 
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.index.columns.LiveColumns;
-import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.store.ColumnChanges.Edit;
 import dev.shardlog.index.store.TableSegment.Place;
@@ -88,7 +88,7 @@ final class ShownDocuments {
     }
 
     @Nullable
-    Place find(Key key) throws IOException {
+    Place find(DocumentKey key) throws IOException {
         Place hinted = hints.find(key);
         if (hinted != null) {
             return hinted;
@@ -105,7 +105,7 @@ final class ShownDocuments {
     }
 
     /** Makes the next {@link #find} of a live document quick. */
-    void noteKey(Key key, TableSegment segment, int doc) {
+    void noteKey(DocumentKey key, TableSegment segment, int doc) {
         hints.note(key, segment, doc, liveCount);
     }
 

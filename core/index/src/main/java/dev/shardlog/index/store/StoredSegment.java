@@ -1,9 +1,9 @@
 package dev.shardlog.index.store;
 
 import dev.shardlog.documents.writes.Document;
-import dev.shardlog.index.columns.Documents;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.SegmentColumns;
+import dev.shardlog.index.columns.SegmentDocuments;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.sources.SourceFile;
 import java.io.IOException;
@@ -84,7 +84,7 @@ public final class StoredSegment {
     }
 
     /** Its documents as one view shows them. */
-    private record Shown(SourceFile sources, ChangedRows.Frozen changed) implements Documents {
+    private record Shown(SourceFile sources, ChangedRows.Frozen changed) implements SegmentDocuments {
         @Override
         public Document read(int doc) throws IOException {
             SourceFile.Entry entry = sources.newReader().entry(doc);

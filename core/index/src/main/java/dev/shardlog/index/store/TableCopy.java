@@ -1,7 +1,7 @@
 package dev.shardlog.index.store;
 
 import dev.shardlog.documents.writes.Notes;
-import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.sources.SourceFile;
 import java.io.Closeable;
@@ -45,7 +45,7 @@ record TableCopy(List<Part> parts, List<Checkpoint.Waiting> pending) implements 
 
     /** The present state of each of a shard's documents, notes apart. */
     void forEach(int shard, Visitor visitor) throws IOException {
-        Set<Key> newer = new HashSet<>();
+        Set<DocumentKey> newer = new HashSet<>();
         for (Checkpoint.Waiting waiting : pending) {
             Row row = waiting.row();
             if (row.shard() == shard && !row.scope().equals(Notes.INDEX)) {

@@ -1,6 +1,6 @@
 package dev.shardlog.index.store;
 
-import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.sources.SourceFile;
 import java.io.IOException;
@@ -38,7 +38,7 @@ final class TableSegment {
     /** The rows that have changed since the last checkpoint. */
     private @Nullable FixedBitSet unsaved;
 
-    private @Nullable Key sought;
+    private @Nullable DocumentKey sought;
     private @Nullable Row found;
     private final SourceFile.Candidate hasKey = this::hasKey;
 
@@ -68,7 +68,7 @@ final class TableSegment {
     }
 
     @Nullable
-    Place find(Key key) throws IOException {
+    Place find(DocumentKey key) throws IOException {
         sought = key;
         int doc = reader.find(key, hasKey);
         return doc < 0 || found == null ? null : new Place(this, doc, found);
@@ -76,7 +76,7 @@ final class TableSegment {
 
     /** Null unless this is the number of a live document with that key. */
     @Nullable
-    Place placeAt(int doc, Key key) throws IOException {
+    Place placeAt(int doc, DocumentKey key) throws IOException {
         sought = key;
         return doc < live.length() && hasKey(doc) && found != null ? new Place(this, doc, found) : null;
     }

@@ -27,7 +27,7 @@ public final class OneSegment implements AutoCloseable {
             }
         }
         try (DirectoryReader reader = DirectoryReader.open(folder)) {
-            segment = columns.prepare(reader.leaves().getFirst().reader(), () -> new Documents() {
+            segment = columns.prepare(reader.leaves().getFirst().reader(), () -> new SegmentDocuments() {
                 @Override
                 public Document read(int doc) {
                     return withoutSource(doc);

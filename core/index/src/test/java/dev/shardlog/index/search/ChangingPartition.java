@@ -3,9 +3,9 @@ package dev.shardlog.index.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.documents.writes.Document;
-import dev.shardlog.index.columns.Documents;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.SegmentColumns;
+import dev.shardlog.index.columns.SegmentDocuments;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.store.Schema;
 import java.io.IOException;
@@ -160,7 +160,7 @@ final class ChangingPartition implements AutoCloseable {
     }
 
     private void install(Directory folder, List<Product> inOrder) throws IOException {
-        Documents documents = new Documents() {
+        SegmentDocuments documents = new SegmentDocuments() {
             @Override
             public Document read(int doc) {
                 return withoutSource(doc);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.store.Schema;
-import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.Fuzziness;
 import dev.shardlog.query.model.Query;
 import dev.shardlog.query.model.Search;

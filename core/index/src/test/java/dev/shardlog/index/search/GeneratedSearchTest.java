@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.store.Schema;
-import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.Query;
 import dev.shardlog.query.model.Search;

@@ -2,7 +2,7 @@ package dev.shardlog.index.search;
 
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.store.Schema;
-import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.Aggregation.Bucket;
 import dev.shardlog.query.model.Aggregation.Partial;

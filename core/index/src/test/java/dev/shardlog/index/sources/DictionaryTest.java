@@ -18,7 +18,7 @@ class DictionaryTest {
         }
         int before = Dictionary.idleDecompressors();
 
-        for (int lane = 0; lane < 50; lane++) {
+        for (int worker = 0; worker < 50; worker++) {
             FutureTask<byte[]> read =
                     new FutureTask<>(() -> dictionary.decompress(packed, 0, packed.length, text.length));
             Thread.ofPlatform().start(read).join();

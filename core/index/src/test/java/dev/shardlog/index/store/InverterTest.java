@@ -6,7 +6,7 @@ import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.writes.Cut;
 import dev.shardlog.documents.writes.Document;
-import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.text.InvertedText;
 import java.io.IOException;
@@ -181,7 +181,7 @@ class InverterTest {
                 Document document = new Document("sku-" + n, n, n, JSON.writeValueAsBytes(sources.get(n)));
                 theirs.addDocument(StockIndexing.fieldsOf(n % 3, MAPPING, document));
                 Cut cut = Cut.of(MAPPING, document.source());
-                inverter.add(Row.of(Key.of("shop", document.id()), n % 3, n, n, cut), cut.text(), MAPPING);
+                inverter.add(Row.of(DocumentKey.of("shop", document.id()), n % 3, n, n, cut), cut.text(), MAPPING);
                 if ((n + 1) % (sources.size() / segments) == 0) {
                     CodecReader batch = SlowCodecReaderWrapper.wrap(inverter.finish());
                     // The batch keeps all of a reader's contracts, not only those that writing it needs.

@@ -2,7 +2,7 @@ package dev.shardlog.gateway.calls;
 
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
-import dev.shardlog.cluster.Preflight;
+import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.runtime.Address;
 import java.time.Duration;

@@ -7,7 +7,7 @@ import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.IndexClient;
+import dev.shardlog.query.names.IndexClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

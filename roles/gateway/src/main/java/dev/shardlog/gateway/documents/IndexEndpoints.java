@@ -10,7 +10,7 @@ import dev.shardlog.gateway.calls.OrderSubjects;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
-import dev.shardlog.query.IndexClient;
+import dev.shardlog.query.names.IndexClient;
 import java.util.List;
 import java.util.function.Function;
 

@@ -1,7 +1,7 @@
 package dev.shardlog.gateway.documents;
 
 import dev.shardlog.protocol.Limits;
-import dev.shardlog.query.DocumentClient;
+import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;

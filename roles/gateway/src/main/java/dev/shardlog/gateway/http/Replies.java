@@ -3,7 +3,7 @@ package dev.shardlog.gateway.http;
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.host.HttpServer.Reply;
-import dev.shardlog.query.JsonReply;
+import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.runtime.Failure;
 import java.io.ByteArrayOutputStream;
 import java.util.Map;

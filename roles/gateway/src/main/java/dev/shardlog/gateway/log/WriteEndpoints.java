@@ -64,7 +64,7 @@ public final class WriteEndpoints {
                         acks -> offload.run((long) ACK_BYTES * acks.size(), () -> Replies.ok(Map.of("acks", acks))));
     }
 
-    /** Waiting for a lane and parsing count too. A request that has no time left is refused, so the queue drains. */
+    /** Waiting for a worker and parsing count too. A request that has no time left is refused, so the queue drains. */
     private void requireTimeLeft(long deadlineNs) {
         if (deadlineNs - loop.nowNs() <= 0) {
             throw Failure.retryable("the node was too busy to read the request in time");

@@ -4,11 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.DeclaredLost;
 import dev.shardlog.client.api.MetadataVersion;
-import dev.shardlog.cluster.Losses;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.cluster.MetadataProtocol.DeclareWitnessLost;
+import dev.shardlog.cluster.feed.MetadataProtocol.DeclareWitnessLost;
+import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.Surveyor;

@@ -2,8 +2,8 @@ package dev.shardlog.gateway.operate;
 
 import dev.shardlog.client.api.Sizes;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.FreeSpace;
-import dev.shardlog.cluster.Holdback;
+import dev.shardlog.cluster.status.FreeSpace;
+import dev.shardlog.cluster.status.Holdback;
 import dev.shardlog.runtime.Condition;
 import java.util.List;
 import java.util.Map;

@@ -35,7 +35,7 @@ public final class Borrowing {
     private final SegmentExchange node;
     private final int partition;
     private final CheckedFolder folder;
-    private final Worker lane;
+    private final Worker worker;
     private final Predicate<String> lineages;
 
     /**
@@ -43,11 +43,11 @@ public final class Borrowing {
      * @param lineages those that the new copy may have
      */
     public Borrowing(
-            SegmentExchange node, int partition, CheckedFolder folder, Worker lane, Predicate<String> lineages) {
+            SegmentExchange node, int partition, CheckedFolder folder, Worker worker, Predicate<String> lineages) {
         this.node = node;
         this.partition = partition;
         this.folder = folder;
-        this.lane = lane;
+        this.worker = worker;
         this.lineages = lineages;
     }
 
@@ -64,7 +64,7 @@ public final class Borrowing {
             return completedFuture(false);
         }
         Member lender = lenders.getFirst();
-        return lane.run(this::soundFiles)
+        return worker.run(this::soundFiles)
                 .thenCompose(held -> round(lender, held, 1))
                 .thenApply(done -> true)
                 .exceptionallyCompose(error -> {
@@ -87,9 +87,9 @@ public final class Borrowing {
                     if (!lineages.test(loan.lineage())) {
                         throw new Failure(Failure.Kind.CONFLICT, "its files are of another lineage");
                     }
-                    return lane.run(() -> number > 1 ? Done.DONE : keepOnly(held, loan))
+                    return worker.run(() -> number > 1 ? Done.DONE : keepOnly(held, loan))
                             .thenCompose(room -> copy(lender, loan))
-                            .thenCompose(copied -> lane.run(() -> keepOnly(loan.files(), loan)))
+                            .thenCompose(copied -> worker.run(() -> keepOnly(loan.files(), loan)))
                             .thenCompose(kept -> number < MOST_ROUNDS && node.loop.hasElapsed(beganNs, SHORT_ROUND)
                                     ? round(lender, loan.files(), number + 1).exceptionally(error -> kept)
                                     : Done.now());
@@ -98,7 +98,7 @@ public final class Borrowing {
 
     private CompletableFuture<Done> copy(Member lender, Loan loan) {
         SegmentMessages.Offer all = new SegmentMessages.Offer(loan.id(), loan.bytes(), 0, false, false);
-        return new Transfer(node, partition, folder, lane, all, "")
+        return new Transfer(node, partition, folder, worker, all, "")
                 .run(lender::address)
                 .whenComplete((done, error) -> node.counts.takenBytes += error == null ? loan.bytes() : 0);
     }

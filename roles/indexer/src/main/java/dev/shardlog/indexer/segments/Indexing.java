@@ -54,9 +54,9 @@ public final class Indexing {
     private final PendingAge pending;
     private final LeaderProgress progress;
     private final Offers offers;
-    private final Loans loans;
+    private final PeerCheckpoints loans;
     private final Peers peers;
-    private final Intake intake;
+    private final SegmentIntake intake;
     private final List<Parked> parked = new ArrayList<>();
     private final long[] demanded;
     private @Nullable Peer leader;
@@ -79,10 +79,10 @@ public final class Indexing {
         this.pending = new PendingAge(loop);
         this.progress = new LeaderProgress(loop, copy.partition().shards().size());
         this.offers = new Offers(node, copy, () -> announce(false));
-        this.loans = new Loans(node, copy);
+        this.loans = new PeerCheckpoints(node, copy);
         this.peers =
                 new Peers(loop, node.network, node.name, partition, copy.store().lineage(), this::update);
-        this.intake = new Intake(node, copy, peers, offers, this::update);
+        this.intake = new SegmentIntake(node, copy, peers, offers, this::update);
         this.demanded = new long[copy.partition().shards().size()];
         this.chosenAwakeNs = loop.awakeNs();
         this.roomyAwakeNs = chosenAwakeNs;

@@ -35,7 +35,7 @@ public interface LocalCopy {
     void endExpecting(int fields);
 
     /** Runs a task on its files. Trouble with them ends the copy, and the task then fails. */
-    <T> CompletableFuture<T> run(Worker lane, Callable<T> task);
+    <T> CompletableFuture<T> run(Worker worker, Callable<T> task);
 
     /** Takes over the caller's reference, and completes once the store has the segment. */
     CompletableFuture<Done> install(StoredSegment segment);

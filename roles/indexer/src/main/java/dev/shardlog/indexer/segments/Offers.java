@@ -114,7 +114,7 @@ final class Offers {
 
     /** The last release deletes files, which the loop must not wait for. */
     void release(StoredSegment segment) {
-        loop.detach(copy.run(node.lane(false), () -> {
+        loop.detach(copy.run(node.worker(false), () -> {
             segment.release();
             return Done.DONE;
         }));
@@ -126,7 +126,7 @@ final class Offers {
             kept.segment().retain();
         }
         return copy.run(
-                node.lane(read.fresh()),
+                node.worker(read.fresh()),
                 () -> readOf(
                         kept != null ? List.of(kept.segment()) : copy.store().segments(), read));
     }

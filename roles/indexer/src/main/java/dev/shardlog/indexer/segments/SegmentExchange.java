@@ -41,8 +41,8 @@ public final class SegmentExchange {
     final Counts counts = new Counts();
 
     private final Metadata metadata;
-    private final Worker freshLane;
-    private final Worker bulkLane;
+    private final Worker freshWorker;
+    private final Worker bulkWorker;
     private final Map<Integer, Indexing> open = new TreeMap<>();
     private Map<Integer, List<Member>> ranks = Map.of();
     private int reads;
@@ -55,8 +55,8 @@ public final class SegmentExchange {
         this.name = name;
         this.pieceBytes = pieceBytes;
         this.log = log;
-        this.freshLane = loop.worker("transfer-fresh");
-        this.bulkLane = loop.worker("transfer-bulk");
+        this.freshWorker = loop.worker("transfer-fresh");
+        this.bulkWorker = loop.worker("transfer-bulk");
         network.serve(
                 SegmentMessages.Watch.class, watch -> of(watch.partition()).watch(watch));
         network.serve(SegmentMessages.Read.class, this::read);
@@ -84,9 +84,9 @@ public final class SegmentExchange {
                 "segment_transfers_failed", counts.failedTransfers);
     }
 
-    /** Completes when the transfers' lanes have finished what they had. */
+    /** Completes when the transfers' workers have finished what they had. */
     public CompletableFuture<?> drained() {
-        return Futures.all(List.of(freshLane.run(() -> Done.DONE), bulkLane.run(() -> Done.DONE)));
+        return Futures.all(List.of(freshWorker.run(() -> Done.DONE), bulkWorker.run(() -> Done.DONE)));
     }
 
     boolean isWarm() {
@@ -94,8 +94,8 @@ public final class SegmentExchange {
     }
 
     /** A fresh segment never queues behind a large one. */
-    Worker lane(boolean fresh) {
-        return fresh ? freshLane : bulkLane;
+    Worker worker(boolean fresh) {
+        return fresh ? freshWorker : bulkWorker;
     }
 
     List<Member> copiesOf(int partition) {

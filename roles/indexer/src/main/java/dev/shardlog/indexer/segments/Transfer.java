@@ -33,25 +33,25 @@ final class Transfer {
     private final SegmentExchange node;
     private final int partition;
     private final CheckedFolder folder;
-    private final Worker lane;
+    private final Worker worker;
     private final Offer offer;
     private final String prefix;
     private final ArrayDeque<CompletableFuture<Piece>> asked = new ArrayDeque<>();
     private final CompletableFuture<Done> result = new CompletableFuture<>();
     private long askedBytes;
 
-    // The lane owns these.
+    // The worker owns these.
     private List<IndexFiles.Identity> files = List.of();
     private int finished;
     private long writtenBytes;
     private @Nullable IndexOutput out;
 
     /** @param prefix what every file's name must start with */
-    Transfer(SegmentExchange node, int partition, CheckedFolder folder, Worker lane, Offer offer, String prefix) {
+    Transfer(SegmentExchange node, int partition, CheckedFolder folder, Worker worker, Offer offer, String prefix) {
         this.node = node;
         this.partition = partition;
         this.folder = folder;
-        this.lane = lane;
+        this.worker = worker;
         this.offer = offer;
         this.prefix = prefix;
     }
@@ -91,7 +91,7 @@ final class Transfer {
     }
 
     CompletableFuture<Done> deleteAll() {
-        return lane.run(() -> deleteFrom(0));
+        return worker.run(() -> deleteFrom(0));
     }
 
     private void step(Supplier<@Nullable Address> source) {
@@ -114,15 +114,15 @@ final class Transfer {
         CompletableFuture<Done> paced = offer.fresh() ? Done.now() : node.loop.sleep(BULK_GAP);
         node.loop.when(
                 asked.removeFirst()
-                        .thenCompose(piece -> lane.run(() -> write(piece)))
+                        .thenCompose(piece -> worker.run(() -> write(piece)))
                         .thenCompose(written -> paced),
                 written -> step(source),
                 this::giveUp);
     }
 
     private void giveUp(Failure failure) {
-        node.loop.after(lane.run(() -> deleteFrom(finished)), () -> {
-            // A lane that has refused the task left the file open.
+        node.loop.after(worker.run(() -> deleteFrom(finished)), () -> {
+            // A worker that has refused the task left the file open.
             IOUtils.closeWhileHandlingException(out);
             result.completeExceptionally(failure);
         });

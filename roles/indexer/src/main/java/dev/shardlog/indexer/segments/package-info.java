@@ -6,8 +6,8 @@
  * that the text is the right one, and it inverts for itself whatever is late.
  *
  * <p>Start at {@link dev.shardlog.indexer.segments.Indexing}, which decides what one copy does. {@code Leaders} ranks the
- * copies, and {@code Peers} hears how they are. {@code Offers} serves segments, and {@code Intake} takes the leader's. A new copy
- * starts by {@link dev.shardlog.indexer.segments.Borrowing} a checkpoint from a peer's {@code Loans}. Both use a {@code Transfer}.
+ * copies, and {@code Peers} hears how they are. {@code Offers} serves segments, and {@code SegmentIntake} takes the leader's. A new copy
+ * starts by {@link dev.shardlog.indexer.segments.Borrowing} a checkpoint from a peer's {@code PeerCheckpoints}. Both use a {@code Transfer}.
  */
 @NullMarked
 package dev.shardlog.indexer.segments;

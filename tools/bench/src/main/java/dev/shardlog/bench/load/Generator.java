@@ -16,15 +16,15 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * The open-loop load. Each lane is a thread with a client of its own and a share of the producers. It makes a batch
+ * The open-loop load. Each driver is a thread with a client of its own and a share of the producers. It makes a batch
  * before that falls due, sleeps until then, and hands it over without waiting for the cluster. Every zone has as
- * many lanes as the others.
+ * many drivers as the others.
  */
 public final class Generator {
-    private static final double WRITES_PER_S_PER_LANE = 100_000;
+    private static final double WRITES_PER_S_PER_DRIVER = 100_000;
 
     /** The retail catalog draws each word of each document. */
-    private static final double RETAIL_WRITES_PER_S_PER_LANE = 40_000;
+    private static final double RETAIL_WRITES_PER_S_PER_DRIVER = 40_000;
 
     private static final int PRELOAD_BATCH_WRITES = 500;
     private static final int PRELOAD_BATCHES_IN_FLIGHT = 16;
@@ -32,9 +32,9 @@ public final class Generator {
     private final Stage stage;
     private final LoadClients traffic;
     private final Waits lateness = new Waits();
-    private final List<List<Flow>> lanes = new ArrayList<>();
+    private final List<List<Flow>> drivers = new ArrayList<>();
 
-    /** One lane's producers of one group, whose batches together are one Poisson process. */
+    /** One driver's producers of one group, whose batches together are one Poisson process. */
     private final class Flow {
         final Scenario.Producers group;
         final ShardlogClient client;
@@ -99,30 +99,31 @@ public final class Generator {
         this.stage = stage;
         this.traffic = traffic;
         double writesPerSPerZone = stage.scenario().rate().peak() / stage.part().count() / traffic.zones();
-        double perLane = stage.scenario().catalog() == null ? WRITES_PER_S_PER_LANE : RETAIL_WRITES_PER_S_PER_LANE;
-        int laneCount = Math.clamp(
-                Math.max(1, (long) Math.ceil(writesPerSPerZone / perLane)) * traffic.zones(),
+        double perDriver =
+                stage.scenario().catalog() == null ? WRITES_PER_S_PER_DRIVER : RETAIL_WRITES_PER_S_PER_DRIVER;
+        int driverCount = Math.clamp(
+                Math.max(1, (long) Math.ceil(writesPerSPerZone / perDriver)) * traffic.zones(),
                 1,
                 stage.scenario().producers().stream()
                         .mapToInt(Scenario.Producers::count)
                         .sum());
         int dealt = 0;
-        int[][] counts = new int[stage.scenario().producers().size()][laneCount];
+        int[][] counts = new int[stage.scenario().producers().size()][driverCount];
         for (int group = 0; group < counts.length; group++) {
             for (int i = 0; i < stage.scenario().producers().get(group).count(); i++) {
-                counts[group][dealt++ % laneCount]++;
+                counts[group][dealt++ % driverCount]++;
             }
         }
-        for (int lane = 0; lane < laneCount; lane++) {
-            ShardlogClient client = traffic.newClient(lane);
+        for (int driver = 0; driver < driverCount; driver++) {
+            ShardlogClient client = traffic.newClient(driver);
             List<Flow> flows = new ArrayList<>();
             for (int group = 0; group < counts.length; group++) {
-                if (counts[group][lane] > 0) {
-                    RandomGenerator random = stage.random("lane " + lane + " group " + group);
-                    flows.add(new Flow(stage.scenario().producers().get(group), counts[group][lane], client, random));
+                if (counts[group][driver] > 0) {
+                    RandomGenerator random = stage.random("driver " + driver + " group " + group);
+                    flows.add(new Flow(stage.scenario().producers().get(group), counts[group][driver], client, random));
                 }
             }
-            lanes.add(flows);
+            drivers.add(flows);
         }
     }
 
@@ -159,7 +160,7 @@ public final class Generator {
 
     public List<Thread> start() {
         List<Thread> threads = new ArrayList<>();
-        for (List<Flow> flows : lanes) {
+        for (List<Flow> flows : drivers) {
             threads.add(stage.workers().startTimed("generator-" + threads.size(), () -> run(flows)));
         }
         return threads;

@@ -2,7 +2,7 @@ package dev.shardlog.node.faults;
 
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;

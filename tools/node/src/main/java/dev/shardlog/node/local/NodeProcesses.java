@@ -2,7 +2,7 @@ package dev.shardlog.node.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.shardlog.cluster.Membership;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.node.NodeMain;
 import dev.shardlog.node.config.Blueprint;
@@ -100,7 +100,7 @@ final class NodeProcesses {
     boolean isBarred(ClusterFile.Entry node) throws IOException {
         return find(node).isEmpty()
                 && Files.exists(log(node.name()))
-                && endOfLog(node.name()).contains(node.name() + Membership.REMOVED);
+                && endOfLog(node.name()).contains(node.name() + Member.REMOVED);
     }
 
     private String endOfLog(String node) throws IOException {

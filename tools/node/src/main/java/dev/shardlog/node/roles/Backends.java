@@ -1,8 +1,8 @@
 package dev.shardlog.node.roles;
 
 import dev.shardlog.broker.BrokerBackend;
-import dev.shardlog.cluster.BackendRegistry;
 import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.node.Host;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.broker.Broker;
 import dev.shardlog.broker.BrokerTuning;
-import dev.shardlog.cluster.BackendRegistry;
+import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 

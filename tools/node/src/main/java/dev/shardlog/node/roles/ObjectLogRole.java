@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
-import dev.shardlog.cluster.BackendRegistry;
-import dev.shardlog.cluster.BucketRecord;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.backends.BackendRegistry;
+import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.objectlog.ObjectLog;
-import dev.shardlog.objectlog.ObjectTuning;
+import dev.shardlog.objectlog.service.ObjectTuning;
 
 /** An object-log service. A third of its heap holds blocks, which leaves room for their copies in transit. */
 final class ObjectLogRole {

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Outcome;
-import dev.shardlog.query.IndexerMessages;
-import dev.shardlog.query.Load;
+import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.messages.Load;
 import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Search;

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.MetadataProtocol;
-import dev.shardlog.cluster.MetadataProtocol.Delta;
-import dev.shardlog.cluster.Patch;
+import dev.shardlog.cluster.feed.MetadataProtocol;
+import dev.shardlog.cluster.feed.MetadataProtocol.Delta;
+import dev.shardlog.cluster.feed.Patch;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;

@@ -1,0 +1,2 @@
+/** Blocks in a service's memory, before and just after their upload. */
+package dev.shardlog.objectlog.batch;

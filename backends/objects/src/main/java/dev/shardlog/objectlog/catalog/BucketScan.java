@@ -1,0 +1,385 @@
+package dev.shardlog.objectlog.catalog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.objectlog.format.Table;
+import dev.shardlog.objectlog.service.BucketQueue;
+import dev.shardlog.objectlog.service.ServiceContext;
+import dev.shardlog.objectlog.service.ServiceMessages;
+import dev.shardlog.objectlog.service.SharedChore;
+import dev.shardlog.objectlog.service.Slices;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Offload;
+import dev.shardlog.runtime.Presence;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Brings a catalog up to date with the store, and recovers the tails of a fenced incarnation from it. */
+public final class BucketScan {
+    private static final Logger LOG = LoggerFactory.getLogger(BucketScan.class);
+
+    /** What a listing has shown: the shared objects, the directories and the windows. */
+    private record Listed(NavigableSet<Long> sequences, List<Keys.Directory> directories, Set<Long> windows) {}
+
+    private final Loop loop;
+    private final Registry registry;
+    private final Presence presence;
+    private final Offload offload;
+    private final BucketQueue store;
+    private final Fences fences;
+    private final ObjectIndex catalog;
+    private final WatermarkRecord watermark;
+    private final SharedChore refreshing;
+    private final SharedChore searching;
+    private final SharedChore rereading;
+
+    /** The objects whose tables cannot be had, and why. Nothing is known of what they hold. */
+    private final NavigableMap<Long, String> unreadable = new TreeMap<>();
+
+    /** Whether each unlisted object exists, as asked after the fence. One that lands later was never confirmed. */
+    private final Map<Long, Boolean> sinceFence = new HashMap<>();
+
+    /** How far the incarnation said that its segments were stored, as asked after the fence. */
+    private Map<SegmentId, Long> vouched = Map.of();
+
+    private @Nullable CompletableFuture<?> recovery;
+    private long usedAtNs;
+
+    public BucketScan(ServiceContext context, BucketQueue store, Fences fences, long incarnation) {
+        this.loop = context.loop();
+        this.registry = context.registry();
+        this.presence = context.presence();
+        this.offload = context.offload();
+        this.store = store;
+        this.fences = fences;
+        this.catalog = new ObjectIndex(incarnation);
+        this.watermark = new WatermarkRecord(registry, catalog);
+        this.refreshing = new SharedChore(loop, () -> list().thenCompose(this::load));
+        this.searching = new SharedChore(loop, () -> scan(watermark.get(), Done.now(), this::loadTable));
+        this.rereading = new SharedChore(loop, () -> loadTables(List.copyOf(unreadable.keySet())));
+    }
+
+    public ObjectIndex catalog() {
+        return catalog;
+    }
+
+    void touch() {
+        usedAtNs = loop.nowNs();
+    }
+
+    boolean isIdleFor(Duration period) {
+        return refreshing.isIdle() && searching.isIdle() && loop.hasElapsed(usedAtNs, period);
+    }
+
+    /** Adds every readable object that a listing shows. */
+    public CompletableFuture<Done> refresh() {
+        return refreshing.run();
+    }
+
+    /** Adds the new windows of an incarnation that is up, and forgets those that it has packed. */
+    CompletableFuture<Done> followWindows() {
+        return list(Keys.windows(catalog.incarnation()))
+                .thenCompose(listed -> load(listed)
+                        .thenCompose(done -> catalog.noteUnlistedWindows(listed.windows())
+                                ? Slices.forEach(loop, catalog.segments(), catalog::forgetMissing)
+                                : Done.now()));
+    }
+
+    /** Lets shared objects give way to windows. A sealer may not see a window yet, so the watermark must name its runs. */
+    public CompletableFuture<Done> releaseMerged() {
+        return Slices.forEach(
+                loop,
+                catalog.segments(),
+                segment -> catalog.releaseMerged(
+                        segment,
+                        registry.fate(segment) instanceof Fate.Open
+                                ? watermark.get().tail(segment, Stream.empty())
+                                : Long.MAX_VALUE));
+    }
+
+    /** Also asks for the objects that a listing leaves out, from the watermark on. */
+    public CompletableFuture<Done> search() {
+        return searching.run();
+    }
+
+    public WatermarkRecord watermark() {
+        return watermark;
+    }
+
+    /** It stays within reach of objects that are not listed yet or could not be read, since nothing else leads to those. */
+    public CompletableFuture<Done> raiseWatermark() {
+        Watermark old = watermark.get();
+        long stored = catalog.highestSequence();
+        // What comes after the last known object is beyond the new watermark, and what was deleted was not needed.
+        return scan(
+                        old,
+                        Done.now(),
+                        sequence -> sequence > stored || catalog.hasDeleted(sequence)
+                                ? completedFuture(false)
+                                : loadTable(sequence))
+                .thenCompose(unlisted -> watermark.get().sequence() != old.sequence()
+                        ? Done.now()
+                        : watermark.raiseTo(Stream.concat(unlisted.stream(), unreadFrom(old.searchFrom()).stream())
+                                .map(sequence -> sequence + Watermark.STRAGGLERS)
+                                .reduce(stored + 1, Math::min)));
+    }
+
+    /**
+     * The objects that may hold blocks which the watermark could not name. No chain rules that out, since a segment is
+     * stored before it is linked or announced. An incarnation's own service knows all that it has confirmed.
+     */
+    private NavigableSet<Long> unreadFrom(long sequence) {
+        unreadable.keySet().removeIf(catalog::knows);
+        return presence.incarnation() == catalog.incarnation()
+                ? new TreeSet<>()
+                : unreadable.navigableKeySet().tailSet(sequence, true);
+    }
+
+    /** Fences the incarnation and finds its objects, once for all its segments. */
+    public CompletableFuture<Long> recoverTail(SegmentId segment) {
+        if (recovery == null || recovery.isCompletedExceptionally()) {
+            CompletableFuture<Done> fenced = fences.raise(catalog.incarnation());
+            recovery = recover(fenced)
+                    .thenAcceptBoth(fenced.thenCompose(done -> registry.vouched()), (done, tails) -> vouched = tails);
+        }
+        return recovery.thenCompose(done -> mayHideTail(segment).isEmpty() ? Done.now() : rereading.run())
+                .thenCompose(
+                        done -> catalog.extents(segment).tail() < leastTail(segment) ? searching.run() : Done.now())
+                .thenCompose(done -> catalog.extents(segment).tail() < leastTail(segment)
+                        ? packedTail(segment)
+                        : completedFuture(0L))
+                .thenApply(packed -> provedTail(segment, packed));
+    }
+
+    /** Only ended segments are packed, but one is open again if the cluster has gone on from old metadata. */
+    private CompletableFuture<Long> packedTail(SegmentId segment) {
+        return reach(new PackFinder(store), segment, 0);
+    }
+
+    private CompletableFuture<Long> reach(PackFinder packs, SegmentId segment, long from) {
+        long offset = catalog.extents(segment).endOfStretch(from);
+        return packs.find(new ServiceMessages.ReadUploads(
+                        catalog.incarnation(), segment, offset, Long.MAX_VALUE, Integer.MAX_VALUE, false))
+                .thenCompose(range -> range.isEmpty()
+                        ? completedFuture(offset)
+                        : reach(packs, segment, range.get().next()));
+    }
+
+    /** The watermark bridges a gap, such as a lost window. The last block must be found, or the bucket may be an old copy. */
+    private long provedTail(SegmentId segment, long packed) {
+        long bridged = watermark.get().tail(segment, catalog.spans(segment));
+        long tail = Math.max(
+                packed,
+                catalog.extents(segment).covering(bridged - 1).isEmpty()
+                        ? catalog.extents(segment).tail()
+                        : bridged);
+        Optional<String> damage = mayHideTail(segment);
+        if (damage.isPresent()) {
+            throw Failure.unknown("the end of segment " + segment + " may lie in " + damage.get()
+                    + "; restore that object, or delete it to accept the loss of whatever only it held");
+        }
+        if (tail < leastTail(segment)) {
+            throw Failure.unknown("segment " + segment + " was stored up to " + leastTail(segment)
+                    + ", but the object store lacks the object with offset " + tail
+                    + "; if the cluster has gone on from old metadata, cleanup has deleted it since");
+        }
+        return tail;
+    }
+
+    /** What later objects or the metadata say that a segment has reached. */
+    private long leastTail(SegmentId segment) {
+        return Math.max(
+                Math.max(catalog.extents(segment).confirmed(), vouched.getOrDefault(segment, 0L)),
+                watermark.get().tail(segment, catalog.spans(segment)));
+    }
+
+    /** Describes an unreadable object that may hold blocks beyond those found, and beyond those that the watermark names. */
+    private Optional<String> mayHideTail(SegmentId segment) {
+        unreadable.keySet().removeIf(catalog::knows);
+        return unreadable.isEmpty()
+                ? Optional.empty()
+                : Optional.ofNullable(unreadable.higherEntry(Math.max(
+                                catalog.extents(segment).nothingBeyondTailUpTo(),
+                                watermark.get().accountsBelow() - 1)))
+                        .map(Map.Entry::getValue);
+    }
+
+    /** It starts again if its watermark was not the latest, since cleanup may have made gaps above that one. */
+    private CompletableFuture<Done> recover(CompletableFuture<Done> fenced) {
+        Watermark from = watermark.get();
+        return scan(from, fenced, this::existedAfterFence)
+                .thenCompose(unlisted -> registry.sync())
+                .thenCompose(done -> watermark.get().sequence() == from.sequence() ? Done.now() : recover(fenced));
+    }
+
+    /**
+     * Finds what was stored before {@code fenced} completes, and gives the objects that only gets have found. Objects
+     * never change, so it lists and loads them meanwhile. Only the answer that one is absent has to come later.
+     */
+    private CompletableFuture<NavigableSet<Long>> scan(
+            Watermark from, CompletableFuture<Done> fenced, LongFunction<CompletableFuture<Boolean>> exists) {
+        return list().thenCompose(listed -> {
+            CompletableFuture<?> loaded = load(listed)
+                    .thenCompose(done -> fenced)
+                    // A store may list an object whose put is under way before a get finds it.
+                    .thenCompose(done -> loadTables(listed.sequences().tailSet(from.searchFrom()).stream()
+                            .filter(sequence -> !catalog.knows(sequence) && !unreadable.containsKey(sequence))
+                            .toList()));
+            return fenced.thenCompose(done -> GapSearch.run(from, listed.sequences(), exists))
+                    .thenCombine(loaded, (unlisted, done) -> unlisted);
+        });
+    }
+
+    private CompletableFuture<Boolean> existedAfterFence(long sequence) {
+        Boolean known = sinceFence.get(sequence);
+        return known != null
+                ? completedFuture(known)
+                : loadTable(sequence).thenApply(found -> {
+                    sinceFence.put(sequence, found);
+                    return found;
+                });
+    }
+
+    private CompletableFuture<Listed> list() {
+        return list(Keys.log(catalog.incarnation()));
+    }
+
+    private CompletableFuture<Listed> list(String prefix) {
+        return store.listAll(prefix, "").thenApply(items -> {
+            Listed listed = new Listed(new TreeSet<>(), new ArrayList<>(), new TreeSet<>());
+            for (Bucket.Item item : items) {
+
+                Keys.parseWindow(item.key()).ifPresent(listed.windows()::add);
+                Keys.parseDirectory(item.key()).ifPresent(listed.directories()::add);
+                Keys.parseSequence(item.key()).ifPresent(listed.sequences()::add);
+            }
+            return listed;
+        });
+    }
+
+    /** The objects that are newer than every directory do not wait for the directories. */
+    private CompletableFuture<Done> load(Listed listed) {
+        long described = listed.directories().stream()
+                .mapToLong(Keys.Directory::last)
+                .max()
+                .orElse(-1);
+        NavigableSet<Long> unknown = new TreeSet<>(listed.sequences());
+        unknown.removeIf(catalog::knows);
+        return Futures.all(listed.directories().stream()
+                        .filter(directory -> !catalog.knows(directory)
+                                || !unknown.subSet(directory.first(), true, directory.last(), true)
+                                        .isEmpty())
+                        .map(directory -> loadDirectory(directory, unknown))
+                        .toList())
+                .thenCompose(done -> loadTables(unknown.headSet(described, true)))
+                .thenCombine(loadTables(unknown.tailSet(described, false)), (older, newer) -> {
+                    listed.directories().forEach(catalog::add);
+                    return Done.DONE;
+                })
+                .thenCombine(
+                        Futures.all(listed.windows().stream()
+                                .filter(number -> !catalog.knowsWindow(number))
+                                .map(this::loadWindow)
+                                .toList()),
+                        (done, windows) -> done);
+    }
+
+    /** One that cannot be read hides no tail: what only a window holds, the watermark names. */
+    private CompletableFuture<Done> loadWindow(long number) {
+        String key = Keys.window(catalog.incarnation(), number);
+        return Table.fetch(store, key, number)
+                .thenApply(table -> {
+                    // Cleanup may have given it up meanwhile.
+                    table.filter(found -> found.sequence() == number && !catalog.knowsWindow(number))
+                            .ifPresent(catalog::addWindow);
+                    return Done.DONE;
+                })
+                .exceptionally(error -> skip(key, error));
+    }
+
+    private static Done skip(String key, Throwable error) {
+        LOG.info("cannot read {}: {}", key, Failure.of(error).getMessage());
+        return Done.DONE;
+    }
+
+    /**
+     * If a directory cannot be read, its objects' own tables will be. An object of an open segment counts even if it is
+     * not listed: cleanup cannot have deleted it, so it is late or lost, and must not shorten the segment.
+     */
+    private CompletableFuture<Done> loadDirectory(Keys.Directory directory, Set<Long> unknown) {
+        return store.get(directory.key())
+                .thenApply(found -> found.orElse(new byte[0]))
+                .thenCompose(bytes -> offload.run(bytes.length, () -> Table.splitDirectory(bytes)))
+                .thenCompose(tables -> Slices.forEach(loop, tables, table -> {
+                    if (unknown.remove(table.sequence()) || holdsOpenSegment(table)) {
+                        catalog.add(table);
+                    }
+                }))
+                .exceptionally(error -> skip(directory.key(), error));
+    }
+
+    private boolean holdsOpenSegment(Table table) {
+        return table.runs().stream().anyMatch(run -> registry.fate(run.segment()) instanceof Fate.Open);
+    }
+
+    /** Never fails, since one object that cannot be read must not keep the others from their readers. */
+    private CompletableFuture<List<Boolean>> loadTables(Collection<Long> listed) {
+        return Futures.all(listed.stream()
+                .map(sequence -> loadTable(sequence).exceptionally(error -> noteUnreadable(sequence, error)))
+                .toList());
+    }
+
+    /** Gives whether the object exists, sound or not. It fails if the store does not say. */
+    private CompletableFuture<Boolean> loadTable(long sequence) {
+        String key = Keys.shared(catalog.incarnation(), sequence);
+        return Table.fetchStart(store, key).thenCompose(start -> {
+            if (start.isEmpty()) {
+                unreadable.remove(sequence);
+                return completedFuture(false);
+            }
+            return Table.fetchRest(store, key, sequence, start.get())
+                    .thenApply(table -> {
+                        if (table.isPresent() && table.get().sequence() != sequence) {
+                            throw Failure.unknown("it holds another object's table");
+                        }
+                        table.ifPresent(catalog::add);
+                        unreadable.remove(sequence);
+                        return true;
+                    })
+                    .exceptionally(error -> noteUnreadable(sequence, error));
+        });
+    }
+
+    private boolean noteUnreadable(long sequence, Throwable error) {
+        String why = Keys.shared(catalog.incarnation(), sequence) + ", which cannot be read: "
+                + Failure.of(error).getMessage();
+        if (unreadable.put(sequence, why) == null) {
+            LOG.warn("a scan goes on without {}", why);
+        }
+        return true;
+    }
+}

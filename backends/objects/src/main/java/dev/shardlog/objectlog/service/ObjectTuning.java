@@ -1,0 +1,94 @@
+package dev.shardlog.objectlog.service;
+
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+
+/**
+ * Sizes and periods of an object-log service. None of them carries safety.
+ *
+ * @param putsPerSecond the puts that all live services together may start
+ * @param minFlushGap the least time that a service takes for each put of a small object
+ * @param brownout the average time of a put above which objects are no longer put twice
+ * @param rideBytesPerSecond the load on all live services together up to which every batch rides in two objects
+ * @param carryAfter how long blocks may be unconfirmed before the next object carries them again
+ * @param carryRatio the bytes that may be carried again for each new byte
+ * @param memoryBytes divided among queues, uploads, caches, reads, compaction and the catalog
+ * @param objectBytes the size at which a shared object or a pack is full
+ * @param directoryObjects how many objects' tables are stored together
+ * @param packAfter how long an ended segment may stay unpacked. Windows are written only under a longer retention
+ * @param sweepEvery the pause between searches for objects that nobody knows of
+ */
+public record ObjectTuning(
+        int putsPerSecond,
+        Duration minFlushGap,
+        Duration brownout,
+        long rideBytesPerSecond,
+        Duration carryAfter,
+        double carryRatio,
+        long memoryBytes,
+        int objectBytes,
+        int directoryObjects,
+        Duration packAfter,
+        Duration sweepEvery) {
+    public static final ObjectTuning DEFAULT = new ObjectTuning(
+            440,
+            Duration.ofMillis(17),
+            Duration.ofMillis(200),
+            100_000_000,
+            Duration.ofMillis(90),
+            0.25,
+            512 << 20,
+            8 << 20,
+            128,
+            Duration.ofSeconds(60),
+            Duration.ofSeconds(30));
+
+    public ObjectTuning {
+        if (putsPerSecond < 1 || memoryBytes < 1 || objectBytes < 1 || directoryObjects < 1 || !(carryRatio >= 0)) {
+            throw Failure.invalid("an object log's budgets and sizes must be positive");
+        }
+    }
+
+    public ObjectTuning withMemory(long bytes) {
+        return new ObjectTuning(
+                putsPerSecond,
+                minFlushGap,
+                brownout,
+                rideBytesPerSecond,
+                carryAfter,
+                carryRatio,
+                bytes,
+                objectBytes,
+                directoryObjects,
+                packAfter,
+                sweepEvery);
+    }
+
+    /** What each of the seven users of memory may hold. */
+    public long shareBytes() {
+        return memoryBytes / 7;
+    }
+
+    /** The size at which a window is full. */
+    public long windowBytes() {
+        return Math.min(shareBytes() * 3 / 2, 32L * objectBytes);
+    }
+
+    /** The size of each of a window's objects. */
+    public int windowObjectBytes() {
+        return (int) Math.clamp(windowBytes() / 6, 1, 2L * objectBytes);
+    }
+
+    public long flushGapNs(int liveServices) {
+        return Math.max(minFlushGap.toNanos(), budgetGapNs(liveServices));
+    }
+
+    public long budgetGapNs(int liveServices) {
+        return 1_000_000_000L * liveServices / putsPerSecond;
+    }
+
+    /** An object of this size leaves as soon as the budget allows: waiting longer would also make its upload longer. */
+    public int hurryBytes() {
+        return objectBytes / 8;
+    }
+}

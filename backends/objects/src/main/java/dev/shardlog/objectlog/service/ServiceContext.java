@@ -1,0 +1,68 @@
+package dev.shardlog.objectlog.service;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Offload;
+import dev.shardlog.runtime.Presence;
+import dev.shardlog.runtime.Worker;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * What every part of a service works with.
+ *
+ * @param copier builds and checks windows and packs, so that their bytes cost the loop nothing
+ * @param offload does the same for readers
+ */
+public record ServiceContext(
+        Loop loop,
+        Bucket bucket,
+        Registry registry,
+        Presence presence,
+        ObjectTuning tuning,
+        Worker copier,
+        Offload offload) {
+    private static final int INLINE_COPY_BYTES = 512 << 10;
+
+    public ServiceContext(Loop loop, Bucket bucket, Registry registry, Presence presence, ObjectTuning tuning) {
+        this(loop, bucket, registry, presence, tuning, loop.worker("compaction"), new Offload(loop));
+    }
+
+    /** Copies or checks so many bytes, off the loop if that takes longer than two hops between threads. */
+    public <T> CompletableFuture<T> copy(long bytes, Supplier<T> task) {
+        return offload.run(bytes <= INLINE_COPY_BYTES ? 0 : bytes, task);
+    }
+
+    /** What dies before it would be packed is not worth storing again. */
+    public boolean writesWindows() {
+        return registry.retention().compareTo(tuning.packAfter()) > 0;
+    }
+
+    public int liveServices() {
+        return (int) registry.servers().stream().filter(RecoveryOwners::isUp).count();
+    }
+
+    /** Whether it falls to this service to look after an incarnation's objects. */
+    public boolean looksAfter(long incarnation) {
+        if (incarnation == presence.incarnation()) {
+            return true;
+        }
+        List<Registry.Server> line = RecoveryOwners.of(incarnation, registry.servers());
+        return !line.isEmpty() && line.getFirst().name().equals(presence.name());
+    }
+
+    /** Whether an incarnation is up, and this service is next in line for its objects. Under a short retention those are few. */
+    public boolean standsByFor(long incarnation) {
+        List<Registry.Server> line = RecoveryOwners.of(incarnation, registry.servers());
+        return writesWindows()
+                && line.size() > 1
+                && line.getFirst().incarnation() == incarnation
+                && line.get(1).name().equals(presence.name());
+    }
+
+    public BucketQueue queue(int width) {
+        return new BucketQueue(loop, bucket, width);
+    }
+}

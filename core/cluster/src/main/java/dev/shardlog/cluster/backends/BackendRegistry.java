@@ -1,0 +1,223 @@
+package dev.shardlog.cluster.backends;
+
+import dev.shardlog.cluster.ChainCommand;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Settings;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.Registry.Linked;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/** Shows one backend its part of the metadata. */
+public final class BackendRegistry implements Registry {
+    /** A service may have reached only one member, or the others that it reached may have restarted. */
+    private static final Duration LAST_WITNESS = Duration.ofMillis(200);
+
+    private final Metadata metadata;
+    private final String backend;
+    private final ShardOrder lineup = new ShardOrder();
+    private Map<String, Member> listed = Map.of();
+    private Settings settings = ClusterState.UNCREATED.settings();
+    private List<Server> servers = List.of();
+
+    public BackendRegistry(Metadata metadata, String backend) {
+        this.metadata = metadata;
+        this.backend = backend;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // States share the map until a member changes.
+    public List<Server> servers() {
+        ClusterState state = metadata.state();
+        Map<String, Member> members = state.members();
+        if (members != listed || state.settings() != settings) {
+            settings = state.settings();
+            listed = members;
+            List<Server> latest = members.values().stream()
+                    .filter(member -> member.backend().equals(backend))
+                    .map(member -> new Server(
+                            member.name(),
+                            member.zone(),
+                            member.address(),
+                            member.incarnation(),
+                            member.up() && state.isLeaving(member.name()) ? Liveness.DOWN : member.liveness(),
+                            state.isLeaving(member.name())))
+                    .toList();
+            servers = latest.equals(servers) ? servers : latest;
+        }
+        return servers;
+    }
+
+    @Override
+    public int absences(String server) {
+        Member member = metadata.state().members().get(server);
+        return member == null ? 0 : member.absences();
+    }
+
+    @Override
+    public double rank(int shard) {
+        return lineup.rank(shard, metadata.state().shards());
+    }
+
+    @Override
+    public Duration retention() {
+        return Duration.ofMillis(metadata.state().settings().retentionMillis());
+    }
+
+    @Override
+    public long version() {
+        return metadata.state().version();
+    }
+
+    @Override
+    public Fate fate(SegmentId segment) {
+        List<Shard> shards = metadata.state().shards();
+        return segment.shard() < shards.size()
+                ? shards.get(segment.shard()).chain().fate(segment)
+                : new Fate.Open();
+    }
+
+    @Override
+    public String describe(SegmentId id, long from, long to) {
+        for (Segment segment :
+                metadata.state().shard(id.shard()).chain().segments().reversed()) {
+            long first = segment.positionAfter(from);
+            long last = segment.positionAfter(to) - 1;
+            if (segment.storedAs().equals(id) && last >= first) {
+                return (first == last ? "position " + first : "positions " + first + "-" + last) + " of shard "
+                        + id.shard();
+            }
+        }
+        return Registry.super.describe(id, from, to);
+    }
+
+    @Override
+    public List<Linked> segments(int shard) {
+        List<Shard> shards = metadata.state().shards();
+        return (shard < shards.size() ? shards.get(shard).chain() : Chain.EMPTY)
+                .segments().stream()
+                        .filter(segment -> segment.backend().equals(backend))
+                        .map(segment -> new Linked(segment.storedAs(), segment.placement(), segment.fate()))
+                        .toList();
+    }
+
+    @Override
+    public Supplier<List<Linked>> follow() {
+        return new Supplier<>() {
+            private List<Shard> seen = List.of();
+
+            @Override
+            public List<Linked> get() {
+                List<Shard> before = seen;
+                seen = metadata.state().shards();
+                return changes(before, seen);
+            }
+        };
+    }
+
+    @SuppressWarnings("ReferenceEquality") // States share a chain until it changes.
+    private List<Linked> changes(List<Shard> before, List<Shard> now) {
+        List<Linked> changes = new ArrayList<>();
+        BiConsumer<Segment, Fate> add = (segment, fate) -> {
+            if (segment.backend().equals(backend)) {
+                changes.add(new Linked(segment.storedAs(), segment.placement(), fate));
+            }
+        };
+        for (Shard shard : now) {
+            Chain earlier =
+                    before.isEmpty() ? Chain.EMPTY : before.get(shard.number()).chain();
+            if (shard.chain() != earlier) {
+                shard.chain()
+                        .compareWith(
+                                earlier,
+                                removed -> add.accept(removed, new Fate.Dead()),
+                                changed -> add.accept(changed, changed.fate()));
+            }
+        }
+        return changes;
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        metadata.onChange(listener);
+    }
+
+    @Override
+    public CompletableFuture<Done> relocate(SegmentId segment, Placement from, Placement to) {
+        return metadata.commit(new ChainCommand.Relocate(segment, from, to)).thenApply(state -> Done.DONE);
+    }
+
+    @Override
+    public CompletableFuture<Done> fence(long incarnation) {
+        return metadata.state().fences().contains(incarnation)
+                ? Done.now()
+                : metadata.commit(new MemberCommand.Fence(incarnation)).thenApply(state -> Done.DONE);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isFenced(long incarnation) {
+        return metadata.sync().thenApply(state -> state.fences().contains(incarnation));
+    }
+
+    @Override
+    public CompletableFuture<Done> vouch(Map<SegmentId, Long> tails) {
+        return metadata.askMembers(new StoredTails.Vouch(StoredTails.encode(tails)), Duration.ZERO)
+                .thenApply(heard -> Done.DONE);
+    }
+
+    /** A member forgets a tail once it is recorded, so the state is read second. */
+    @Override
+    public CompletableFuture<Map<SegmentId, Long>> vouched() {
+        return metadata.askMembers(new StoredTails.Ask(), LAST_WITNESS)
+                .thenCompose(answers -> metadata.sync().thenApply(state -> {
+                    Map<SegmentId, Long> tails = StoredTails.recordedIn(state);
+                    answers.forEach(heard ->
+                            StoredTails.decode(heard.tails()).forEach((id, tail) -> tails.merge(id, tail, Math::max)));
+                    return tails;
+                }));
+    }
+
+    @Override
+    public byte[] note(long incarnation) {
+        Stored stored = metadata.state().values().get(noteKey(incarnation));
+        return stored == null ? new byte[0] : stored.bytes();
+    }
+
+    @Override
+    public CompletableFuture<Done> replaceNote(long incarnation, byte[] from, byte[] to) {
+        return Arrays.equals(note(incarnation), from)
+                ? metadata.commit(Command.Put.replacing(metadata.state(), noteKey(incarnation), to))
+                        .thenApply(state -> Done.DONE)
+                : CompletableFuture.failedFuture(Failure.conflict("'" + noteKey(incarnation) + "' has changed"));
+    }
+
+    @Override
+    public CompletableFuture<Done> sync() {
+        return metadata.sync().thenApply(state -> Done.DONE);
+    }
+
+    private static String noteKey(long incarnation) {
+        return "incarnations/" + HexFormat.of().toHexDigits(incarnation);
+    }
+}

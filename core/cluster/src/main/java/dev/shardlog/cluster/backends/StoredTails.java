@@ -1,0 +1,64 @@
+package dev.shardlog.cluster.backends;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * How far object-log services have stored their open segments. A commit for each upload would be too many, so every
+ * member keeps these tails in memory, and the leader records them a few times a second.
+ *
+ * <pre>
+ * 0       4       8        12     20
+ * | shard | epoch | number | tail |     for each segment
+ * </pre>
+ */
+public final class StoredTails {
+    /** To every member, before a service confirms an upload. */
+    @WireName("metadata.vouch-tails")
+    public record Vouch(byte[] tails) implements Request<Done> {}
+
+    /** To every member. */
+    @WireName("metadata.ask-tails")
+    public record Ask() implements Request<Unrecorded> {}
+
+    /** What a member has heard, and has not seen in the state. */
+    public record Unrecorded(byte[] tails) {}
+
+    private static final String KEY = "tails";
+    private static final int ENTRY_BYTES = 20;
+
+    private StoredTails() {}
+
+    public static NavigableMap<SegmentId, Long> recordedIn(ClusterState state) {
+        Stored stored = state.values().get(KEY);
+        return stored == null ? new TreeMap<>() : decode(stored.bytes());
+    }
+
+    public static Command record(ClusterState seen, Map<SegmentId, Long> tails) {
+        return Command.Put.replacing(seen, KEY, encode(tails));
+    }
+
+    public static byte[] encode(Map<SegmentId, Long> tails) {
+        ByteBuffer out = ByteBuffer.allocate(ENTRY_BYTES * tails.size());
+        tails.forEach((id, tail) ->
+                out.putInt(id.shard()).putInt(id.epoch()).putInt(id.number()).putLong(tail));
+        return out.array();
+    }
+
+    public static NavigableMap<SegmentId, Long> decode(byte[] bytes) {
+        NavigableMap<SegmentId, Long> tails = new TreeMap<>();
+        for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
+            tails.put(new SegmentId(in.getInt(), in.getInt(), in.getInt()), in.getLong());
+        }
+        return tails;
+    }
+}

@@ -1,0 +1,311 @@
+package dev.shardlog.cluster.client;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's time: the median of five members' wall clocks, read once a second and carried on by this node's
+ * monotonic clock. Whatever is dated or aged goes by it, so one wrong clock changes nothing, not even on its own node.
+ *
+ * <p>All nodes read the same members, so they agree. No leader takes part. A source that is silent or missing votes for
+ * the last median, so it takes three clocks to move a node's time, however few of them answer.
+ */
+public final class ClusterClock {
+    /** To any node. */
+    @WireName("node.read-clock")
+    public record ReadClock() implements Request<Times> {}
+
+    /** @param clusterMicros the cluster's time, if that node has had it from a majority of clocks */
+    public record Times(long wallMicros, @Nullable Long clusterMicros) {}
+
+    private static final int SOURCES = 5;
+
+    /** The fewest clocks that outvote a wrong one. */
+    private static final int QUORUM = 3;
+
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+    private static final Duration PERIOD_WHILE_UNSET = Duration.ofMillis(50);
+
+    /** A reading is off by at most half its round trip. */
+    private static final Duration LONGEST_ROUND_TRIP = Duration.ofSeconds(2);
+
+    /** How long a node that reaches only two clocks, which differ, waits for a third, in a cluster of one or two hosts. */
+    private static final Duration TIE_PATIENCE = Duration.ofSeconds(3);
+
+    /** Clocks this close agree. A node whose clock agrees with the median uses its own, which it reads with no delay. */
+    private static final long AGREES_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+    /** Either of two clocks this close will do: idempotency keys are kept twice this much past their promise. */
+    private static final long HARMLESS_MICROS = TimeUnit.SECONDS.toMicros(5);
+
+    private static final Duration REPORTED_SKEW = Duration.ofSeconds(3);
+    private static final long UNSET = Long.MIN_VALUE;
+
+    private static final int REMEMBERED_STEPS = 64;
+
+    /** The time was set at {@code atNs}, and had this offset until then. */
+    private record Step(long atNs, long offsetMicros) {}
+
+    private final Deque<Step> steps = new ArrayDeque<>();
+    private final Loop loop;
+    private final Network network;
+    private final Supplier<ClusterState> state;
+
+    /** The cluster's time less the monotonic clock's. Readings are kept in the same form, so they do not age. */
+    private volatile long offsetMicros = UNSET;
+
+    /** The last median of a quorum. */
+    private long medianMicros = UNSET;
+
+    private String self = "";
+    private long startedNs;
+
+    ClusterClock(Loop loop, Network network, Supplier<ClusterState> state) {
+        this.loop = loop;
+        this.network = network;
+        this.state = state;
+    }
+
+    /** Begins to read the others' clocks, and to show this one's. */
+    void start(String node) {
+        if (self.isEmpty()) {
+            self = node;
+            startedNs = loop.nowNs();
+            network.serve(
+                    ReadClock.class,
+                    asked -> CompletableFuture.completedFuture(
+                            new Times(loop.wallMicros(), medianMicros == UNSET ? null : nowMicros())));
+            loop.execute(this::read);
+        }
+    }
+
+    /** For a cluster within one process, which has no other clock. */
+    public void trustOwn() {
+        offsetMicros = ownOffset();
+    }
+
+    boolean isSet() {
+        return offsetMicros != UNSET;
+    }
+
+    long nowMicros() {
+        long offset = offsetMicros;
+        return offset == UNSET ? loop.wallMicros() : offset + loop.nowNs() / 1000;
+    }
+
+    /** See {@link dev.shardlog.cluster.Metadata#unsteppedMicrosAgo}. */
+    long unsteppedMicrosAgo(Duration age) {
+        long earliest = Long.MAX_VALUE;
+        for (Step step : steps) {
+            if (!loop.hasElapsed(step.atNs(), age)) {
+                earliest = Math.min(
+                        earliest, step.offsetMicros() + loop.nowNs() / 1000 - TimeUnit.MICROSECONDS.convert(age));
+            }
+        }
+        return earliest;
+    }
+
+    /** What health should say of this node's own clock. */
+    Optional<String> problem() {
+        Duration skew = Duration.of(loop.wallMicros() - nowMicros(), ChronoUnit.MICROS);
+        return skew.abs().compareTo(REPORTED_SKEW) < 0
+                ? Optional.empty()
+                : Optional.of("its clock is " + skew.abs().plusMillis(500).toSeconds() + " s "
+                        + (skew.isNegative() ? "behind" : "ahead of") + " the cluster's time");
+    }
+
+    private long ownOffset() {
+        return loop.wallMicros() - loop.nowNs() / 1000;
+    }
+
+    private void read() {
+        new Round(state.get().members()).begin();
+    }
+
+    /**
+     * Processes on one machine share its clock, so the sources are spread over hosts and zones. Unless there is only
+     * one host, none gives a quorum, even while the others are down. Between two, the last median decides.
+     */
+    static List<Member> sources(Collection<Member> members) {
+        List<Member> left = new ArrayList<>(members.stream().filter(Member::up).toList());
+        List<Member> chosen = new ArrayList<>();
+        boolean spansHosts = countHosts(members) > 1;
+        Comparator<Member> preferred = Comparator.comparing((Member member) -> member.role() != Role.METADATA)
+                .thenComparingLong(member -> sharing(chosen, member, ClusterClock::hostOf))
+                .thenComparingLong(member -> sharing(chosen, member, Member::zone))
+                .thenComparing(Member::name);
+        while (chosen.size() < SOURCES && !left.isEmpty()) {
+            chosen.add(left.stream().min(preferred).orElseThrow());
+            left.remove(chosen.getLast());
+            left.removeIf(member -> spansHosts && sharing(chosen, member, ClusterClock::hostOf) >= QUORUM - 1);
+        }
+        return chosen;
+    }
+
+    /** A host whose nodes are down may return to outvote the others. One whose nodes are removed or lost will not. */
+    private static long countHosts(Collection<Member> members) {
+        return members.stream()
+                .filter(member -> member.liveness() != Liveness.LOST)
+                .map(ClusterClock::hostOf)
+                .distinct()
+                .count();
+    }
+
+    private static String hostOf(Member member) {
+        return member.address().host();
+    }
+
+    private static long sharing(List<Member> chosen, Member member, Function<Member, String> place) {
+        return chosen.stream().map(place).filter(place.apply(member)::equals).count();
+    }
+
+    /** One reading of each source. */
+    private final class Round {
+        private final List<Member> sources;
+        private final List<Long> readings = new ArrayList<>();
+        private final Map<String, Long> byHost = new HashMap<>();
+        private final List<Long> othersTimes = new ArrayList<>();
+        private final long hosts;
+        private boolean includesOwn;
+        private int open = 1;
+
+        /** The state may have this node on a host that it has left, so its own clock has no vote among hosts. */
+        Round(Map<String, Member> members) {
+            this.hosts = countHosts(members.values());
+            this.sources = sources(members.values()).stream()
+                    .filter(source -> hosts < QUORUM
+                            || medianMicros != UNSET
+                            || !source.name().equals(self))
+                    .toList();
+        }
+
+        void begin() {
+            for (Member source : sources) {
+                if (source.name().equals(self)) {
+                    includesOwn = true;
+                    readings.add(ownOffset());
+                } else {
+                    ask(source);
+                }
+            }
+            closeOne();
+        }
+
+        private void ask(Member source) {
+            long askedNs = loop.nowNs();
+            open++;
+            loop.when(
+                    network.call(source.address(), new ReadClock(), LONGEST_ROUND_TRIP),
+                    times -> {
+                        // If this node was paused, the answer can come before the timeout and yet be old.
+                        if (!loop.hasElapsed(askedNs, LONGEST_ROUND_TRIP)) {
+                            long readAtMicros = (askedNs + (loop.nowNs() - askedNs) / 2) / 1000;
+                            readings.add(times.wallMicros() - readAtMicros);
+                            byHost.putIfAbsent(hostOf(source), readings.getLast());
+                            if (times.clusterMicros() != null) {
+                                othersTimes.add(times.clusterMicros() - readAtMicros);
+                            }
+                        }
+                        closeOne();
+                    },
+                    silent -> closeOne());
+        }
+
+        private void closeOne() {
+            open--;
+            // A node that has no time yet does not wait for a silent source, since its takeovers wait for the time.
+            if (!isSet() && readings.size() >= QUORUM && allAgree(readings)) {
+                adopt(readings);
+            } else if (open == 0
+                    && medianMicros == UNSET
+                    && (hosts >= QUORUM || (hosts > 1 && !othersTimes.isEmpty()))) {
+                settleByHosts();
+            } else if (open == 0 && readings.size() >= QUORUM) {
+                adopt(readings);
+            } else if (open == 0 && !isSet()) {
+                settleForLess();
+            }
+            if (open == 0) {
+                loop.schedule(isSet() ? PERIOD : PERIOD_WHILE_UNSET, ClusterClock.this::read);
+            }
+        }
+
+        /**
+         * With no last median to break a tie, each host has one vote. Either of two that differ may be the wrong one. Nodes
+         * that were running before know which, and without them this node waits for a third host.
+         */
+        private void settleByHosts() {
+            List<Long> heard = List.copyOf(byHost.values());
+            List<Long> votes = heard.size() >= QUORUM
+                            || (heard.size() == 2 && Math.abs(heard.getFirst() - heard.getLast()) <= HARMLESS_MICROS)
+                    ? heard
+                    : othersTimes;
+            if (!votes.isEmpty()) {
+                medianMicros = lowerMedian(votes);
+                adopt(votes);
+            }
+        }
+
+        /** With this node's clock as one more vote. Of two that differ it takes the earlier, which expires nothing. */
+        private void settleForLess() {
+            List<Long> votes = new ArrayList<>(readings);
+            if (!includesOwn) {
+                votes.add(ownOffset());
+            }
+            if (votes.size() >= QUORUM
+                    || (votes.size() == 2 && (allAgree(votes) || loop.hasElapsed(startedNs, TIE_PATIENCE)))) {
+                adopt(votes);
+            }
+        }
+    }
+
+    private void adopt(List<Long> cast) {
+        List<Long> votes = new ArrayList<>(cast);
+        while (medianMicros != UNSET && votes.size() < SOURCES) {
+            votes.add(medianMicros);
+        }
+        long median = lowerMedian(votes);
+        if (medianMicros != UNSET && Math.abs(median - medianMicros) > HARMLESS_MICROS) {
+            steps.addLast(new Step(loop.nowNs(), medianMicros));
+            if (steps.size() > REMEMBERED_STEPS) {
+                steps.removeFirst();
+            }
+        }
+        if (votes.size() >= QUORUM) {
+            medianMicros = median;
+        }
+        long own = ownOffset();
+        offsetMicros = allAgree(List.of(median, own)) ? own : median;
+    }
+
+    private static boolean allAgree(List<Long> readings) {
+        return Collections.max(readings) - Collections.min(readings) <= AGREES_MICROS;
+    }
+
+    private static long lowerMedian(List<Long> readings) {
+        return readings.stream().sorted().toList().get((readings.size() - 1) / 2);
+    }
+}

@@ -1,0 +1,513 @@
+package dev.shardlog.cluster.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.CheckedState;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Release;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.client.MemberSeeker.Served;
+import dev.shardlog.cluster.feed.MetadataProtocol;
+import dev.shardlog.cluster.feed.MetadataProtocol.AskList;
+import dev.shardlog.cluster.feed.MetadataProtocol.AskWaitingFor;
+import dev.shardlog.cluster.feed.MetadataProtocol.CommitCommand;
+import dev.shardlog.cluster.feed.MetadataProtocol.DeclareMemberLost;
+import dev.shardlog.cluster.feed.MetadataProtocol.Delta;
+import dev.shardlog.cluster.feed.MetadataProtocol.FollowCommands;
+import dev.shardlog.cluster.feed.MetadataProtocol.ListConditions;
+import dev.shardlog.cluster.feed.MetadataProtocol.LocateMember;
+import dev.shardlog.cluster.feed.MetadataProtocol.MemberList;
+import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
+import dev.shardlog.cluster.feed.MetadataProtocol.Outcome;
+import dev.shardlog.cluster.feed.MetadataProtocol.ProbeMember;
+import dev.shardlog.cluster.feed.MetadataProtocol.Refusal;
+import dev.shardlog.cluster.feed.MetadataProtocol.RelayCommands;
+import dev.shardlog.cluster.feed.MetadataProtocol.Seen;
+import dev.shardlog.cluster.feed.MetadataProtocol.SyncState;
+import dev.shardlog.cluster.feed.MetadataProtocol.Testimony;
+import dev.shardlog.cluster.feed.StatePieces;
+import dev.shardlog.cluster.feed.Transfers;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.GrowingTimeout;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Timings;
+import dev.shardlog.runtime.Trigger;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a copy of the {@link ClusterState} by applying the patches that the members ship, whether on the feed or with
+ * the answer to a commit or a sync. Construct it on its loop; it starts to follow at once.
+ *
+ * <p>In a large cluster most nodes get the patches from a relay instead ({@link FeedTree}), and only versions from the
+ * leader. A node whose relay does not deliver such a version at once goes back to the members for a while.
+ */
+public final class MetadataClient implements Metadata {
+    private static final Duration LONGEST_FETCH = Duration.ofSeconds(30);
+    private static final int MAX_SYNC_ROUNDS = 4;
+
+    private final Loop loop;
+    private final Network network;
+    private final List<Address> configured;
+    private final Timings timings;
+    private final MemberSeeker seeker;
+    private final Trigger syncRound;
+    private final GrowingTimeout fetchTimeout;
+    private final Release release;
+    private final ClientSession session;
+    private final StateCopy copy;
+    private final ClusterClock clock;
+    private final @Nullable MetadataClient sibling;
+    private volatile @Nullable Address relay;
+    private long avoidsRelayUntilNs;
+    private String name = "";
+    /** What this node's earlier runs have seen. It is told until a member has heard it, and has answered. */
+    private @Nullable Testimony earlier;
+
+    private boolean earlierHeard;
+    private Map<String, Member> listed = Map.of();
+    private volatile boolean reachable;
+    private long answeredNs;
+    private List<Address> members;
+    private int syncRounds;
+    private @Nullable CompletableFuture<ClusterState> nextSync;
+    private @Nullable CompletableFuture<ClusterState> fetching;
+
+    public MetadataClient(Loop loop, Network network, List<Address> members) {
+        this(loop, network, members, Release.CURRENT);
+    }
+
+    public MetadataClient(Loop loop, Network network, List<Address> members, Release release) {
+        this(loop, network, members, release, null);
+        loop.execute(this::follow);
+    }
+
+    /** For another loop of the process that runs {@code sibling}, whose states it takes over instead of following. */
+    public MetadataClient(Loop loop, Network network, MetadataClient sibling) {
+        this(loop, network, sibling.configured, sibling.release, sibling);
+        Runnable pass = () -> loop.execute(() -> copy.install(sibling.copy.checked()));
+        sibling.loop.execute(() -> {
+            sibling.onChange(pass);
+            pass.run();
+        });
+    }
+
+    private MetadataClient(
+            Loop loop, Network network, List<Address> members, Release release, @Nullable MetadataClient sibling) {
+        if (members.isEmpty()) {
+            throw Failure.invalid("no metadata members are listed");
+        }
+        this.loop = loop;
+        this.network = network;
+        this.configured = List.copyOf(members);
+        this.members = configured;
+        this.timings = loop.timings();
+        this.seeker = new MemberSeeker(loop, network, configured);
+        this.syncRound =
+                new Trigger(loop, sibling == null ? Duration.ZERO : MetadataProtocol.READ_GAP, this::startSyncRound);
+        this.fetchTimeout = new GrowingTimeout(loop, timings.metadataCall().dividedBy(4), LONGEST_FETCH);
+        this.sibling = sibling;
+        this.avoidsRelayUntilNs = loop.nowNs();
+        this.release = release;
+        this.session = new ClientSession(loop);
+        this.copy = new StateCopy(loop, release);
+        this.clock = sibling == null ? new ClusterClock(loop, network, this::state) : sibling.clock;
+        copy.onChange(this::noticeMembers);
+        loop.every(
+                timings.feedPoll(),
+                () -> reachable = reachable && !loop.hasElapsed(answeredNs, timings.metadataSilence()));
+    }
+
+    @Override
+    public ClusterState state() {
+        return copy.state();
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        copy.onChange(listener);
+    }
+
+    /** After a refusal too, {@link #state} is at least the state that refused the command. */
+    @Override
+    public CompletableFuture<ClusterState> commit(Command command) {
+        return commit(command, timings.metadataCall());
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> commit(Command command, Duration patience) {
+        // A command says which version its sender knew, and one that knew none could be of any age.
+        CompletableFuture<ClusterState> known = state().isCreated()
+                ? completedFuture(state())
+                : seeker.call(new SyncState(0), patience).thenCompose(this::absorb);
+        return known.thenCompose(seen -> {
+            release.requireAllowed(command, seen);
+            long since = since();
+            return session.issue(
+                            (stamp, limit) -> seeker.call(new CommitCommand(command, stamp, since), limit),
+                            seen.version(),
+                            patience)
+                    .thenCompose(served -> {
+                        Outcome outcome = served.answer();
+                        Refusal refusal = outcome.refusal();
+                        return loop.within(
+                                        patience,
+                                        "fetching the metadata",
+                                        reach(new Served<>(served.member(), outcome.delta()), since))
+                                .thenCompose(now ->
+                                        refusal == null ? completedFuture(now) : failedFuture(refusal.failure()));
+                    });
+        });
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> sync() {
+        CompletableFuture<ClusterState> round = nextSync;
+        if (round == null) {
+            round = new CompletableFuture<>();
+            nextSync = round;
+        }
+        syncRound.request();
+        return loop.within(timings.metadataCall(), "reading the metadata", round);
+    }
+
+    @Override
+    public boolean reachable() {
+        return reachable || (sibling != null && sibling.reachable);
+    }
+
+    @Override
+    public long nowMicros() {
+        return clock.nowMicros();
+    }
+
+    @Override
+    public long unsteppedMicrosAgo(Duration age) {
+        return clock.unsteppedMicrosAgo(age);
+    }
+
+    @Override
+    public boolean knowsTime() {
+        return clock.isSet();
+    }
+
+    public ClusterClock clock() {
+        return clock;
+    }
+
+    @Override
+    public CompletableFuture<Map<String, Condition>> conditions() {
+        return seeker.call(new ListConditions(), timings.metadataCall()).thenApply(Served::answer);
+    }
+
+    @Override
+    public <R> CompletableFuture<List<R>> askMembers(Request<R> request, Duration grace) {
+        return seeker.callAll(request, grace);
+    }
+
+    /** What each member that is not at work waits for, in words for an operator. It needs no leader, and never fails. */
+    public CompletableFuture<Map<Address, String>> waitingFor() {
+        return askAll(new AskWaitingFor(), reason -> reason, "it does not answer")
+                .thenApply(reasons -> {
+                    reasons.values().removeIf(String::isEmpty);
+                    return reasons;
+                });
+    }
+
+    /**
+     * Lets the members that now wait for {@code member} go on without it, and returns the ones that were told. If a
+     * second disk is old or empty as well, acknowledged commands can be lost, so only an operator may ask for this. It is
+     * refused if any member finds that one running on a sound disk.
+     */
+    public CompletableFuture<List<Address>> declareLost(Address member) {
+        if (!members.contains(member) && state().isCreated()) {
+            return failedFuture(Failure.invalid(member + " is no metadata member; they are " + members));
+        }
+        return askAll(new ProbeMember(member), timings.metadataCall().dividedBy(2), sound -> sound, false)
+                .thenCompose(found -> {
+                    if (found.containsValue(true)) {
+                        throw Failure.conflict("the metadata member at " + member
+                                + " is up; only a node that is down can be declared lost");
+                    }
+                    return askAll(new DeclareMemberLost(member), done -> true, false);
+                })
+                .thenApply(told -> members.stream()
+                        .filter(address -> told.getOrDefault(address, false))
+                        .toList());
+    }
+
+    /** A node that has no copy asks the members, which answer from their disks. */
+    @Override
+    public CompletableFuture<Optional<Address>> locate(String member) {
+        if (state().isCreated()) {
+            return Metadata.super.locate(member);
+        }
+        return askAll(new LocateMember(member), Optional::of, Optional.<Address>empty())
+                .thenApply(found ->
+                        found.values().stream().flatMap(Optional::stream).findFirst());
+    }
+
+    Release release() {
+        return release;
+    }
+
+    /** Adds what is wrong with this copy, and with this node's clock. */
+    Condition withProblems(Condition condition) {
+        return condition.with(
+                Map.of(),
+                Stream.concat(copy.problems().stream(), clock.problem().stream())
+                        .toList());
+    }
+
+    /** Takes the place of this node in the {@link FeedTree}. */
+    void relayAs(String node) {
+        name = node;
+        network.serve(RelayCommands.class, request -> {
+            if (!reachable) {
+                throw Failure.retryable(name + " hears no metadata leader");
+            }
+            return copy.recent().poll(request.since());
+        });
+    }
+
+    List<Address> members() {
+        return members;
+    }
+
+    /** If the answer shows a version that the feed does not bring at once, it is fetched from that member. */
+    CompletableFuture<Done> heartbeat(Address member, NodeHeartbeat beat) {
+        return seeker.ping(member, beat).thenApply(delta -> {
+            earlierHeard = true;
+            noteAnswer(delta);
+            if (delta.version() > state().version()) {
+                loop.detach(awaitFeed(delta.version(), () -> catchUp(member, delta.version(), false)));
+            }
+            return Done.DONE;
+        });
+    }
+
+    /** Tells the members, from the first request on, what this node has seen. Call it in the task that constructs this client. */
+    public void testifyAs(String node, Seen byEarlierRuns) {
+        earlier = new Testimony(node, byEarlierRuns);
+    }
+
+    /** The version that this copy is at. */
+    public Seen seen() {
+        CheckedState checked = copy.checked();
+        return new Seen(checked.version(), checked.checksum());
+    }
+
+    /** Of the two, the one that no member may have checked yet. */
+    Seen toTestify() {
+        return earlier == null || earlierHeard || earlier.seen().equals(Seen.NOTHING) ? seen() : earlier.seen();
+    }
+
+    private <R, T> CompletableFuture<Map<Address, T>> askAll(Request<R> request, Function<R, T> read, T ifSilent) {
+        return askAll(request, timings.metadataCall().dividedBy(4), read, ifSilent);
+    }
+
+    private <R, T> CompletableFuture<Map<Address, T>> askAll(
+            Request<R> request, Duration timeout, Function<R, T> read, T ifSilent) {
+        List<Address> asked = members;
+        List<CompletableFuture<T>> answers = asked.stream()
+                .map(member -> network.call(member, request, timeout)
+                        .handle((answer, error) -> error == null ? read.apply(answer) : ifSilent))
+                .toList();
+        return Futures.all(answers).thenApply(all -> {
+            Map<Address, T> byMember = new LinkedHashMap<>();
+            for (int member = 0; member < all.size(); member++) {
+                byMember.put(asked.get(member), all.get(member));
+            }
+            return byMember;
+        });
+    }
+
+    /** Takes only the calls made so far: a later one might have to see a commit that this round misses. */
+    private void startSyncRound() {
+        CompletableFuture<ClusterState> round = nextSync;
+        if (round == null || syncRounds == MAX_SYNC_ROUNDS) {
+            return;
+        }
+        nextSync = null;
+        syncRounds++;
+        long since = since();
+        // The gateways of a large cluster read more often than one member could answer, so they spread over all.
+        CompletableFuture<Served<Delta>> read = sibling != null && since == MetadataProtocol.VERSION_ONLY
+                ? seeker.callAny(new SyncState(since), timings.metadataCall())
+                : seeker.call(new SyncState(since), timings.metadataCall());
+        loop.when(
+                read.whenComplete((delta, error) -> {
+                            syncRounds--;
+                            syncRound.hurryIfLone();
+                            if (nextSync != null) {
+                                syncRound.request();
+                            }
+                        })
+                        .thenCompose(delta -> reach(delta, since)),
+                round::complete,
+                round::completeExceptionally);
+    }
+
+    private void follow() {
+        Address from = trustedRelay();
+        if (from == null) {
+            loop.when(
+                    seeker.poll(new FollowCommands(
+                                    state().version(),
+                                    earlier == null ? null : new Testimony(earlier.name(), toTestify())))
+                            .thenCompose(this::absorb),
+                    now -> follow(),
+                    failure -> {
+                        learnMembers();
+                        loop.schedule(timings.metadataHedge(), this::follow);
+                    });
+            return;
+        }
+        loop.after(
+                network.call(
+                                from,
+                                new RelayCommands(state().version()),
+                                timings.feedPoll().plus(timings.metadataHedge()))
+                        .whenComplete((delta, error) -> {
+                            if (error != null || !copy.apply(delta)) {
+                                avoidRelay();
+                            }
+                        }),
+                this::follow);
+    }
+
+    /** With no state yet, it may know only one member, while the others wait to hear from it before they elect a leader. */
+    private void learnMembers() {
+        if (!state().isCreated()) {
+            loop.detach(askAll(new AskList(), MemberList::members, List.<Address>of())
+                    .thenAccept(lists -> {
+                        if (!state().isCreated()) {
+                            members = Stream.concat(
+                                            configured.stream(),
+                                            lists.values().stream().flatMap(List::stream))
+                                    .distinct()
+                                    .toList();
+                            seeker.setMembers(members);
+                        }
+                    }));
+        }
+    }
+
+    private @Nullable Address trustedRelay() {
+        if (loop.nowNs() - avoidsRelayUntilNs < 0) {
+            return null;
+        }
+        return sibling == null ? relay : sibling.relay;
+    }
+
+    private void avoidRelay() {
+        avoidsRelayUntilNs = loop.nowNs() + timings.metadataCall().toNanos();
+    }
+
+    /** The version after which the leader's answer should carry the patches. */
+    private long since() {
+        return trustedRelay() == null ? state().version() : MetadataProtocol.VERSION_ONLY;
+    }
+
+    /** Completes once {@link #state} has reached the version in the leader's answer to a request with {@code since}. */
+    private CompletableFuture<ClusterState> reach(Served<Delta> served, long since) {
+        Delta delta = served.answer();
+        if (since != MetadataProtocol.VERSION_ONLY || delta.version() <= state().version()) {
+            return absorb(served);
+        }
+        noteAnswer(delta);
+        return awaitFeed(
+                delta.version(),
+                () -> seeker.call(new SyncState(state().version()), timings.metadataCall())
+                        .thenCompose(this::absorb));
+    }
+
+    private CompletableFuture<ClusterState> awaitFeed(long version, Supplier<CompletableFuture<ClusterState>> ifLate) {
+        return loop.within(timings.feedLag(), "the feed", copy.reaching(version))
+                .exceptionallyCompose(late -> {
+                    avoidRelay();
+                    return ifLate.get();
+                });
+    }
+
+    private void noteAnswer(Delta delta) {
+        seeker.noteLeader(delta.leader());
+        reachable = true;
+        answeredNs = loop.nowNs();
+    }
+
+    /** Completes once {@link #state} has reached the delta's version. */
+    private CompletableFuture<ClusterState> absorb(Served<Delta> served) {
+        Delta delta = served.answer();
+        noteAnswer(delta);
+        return catchUp(served.member(), delta.version(), !copy.apply(delta));
+    }
+
+    /** What is lacking may be large, so one step runs at a time, whoever waits for it. */
+    private CompletableFuture<ClusterState> catchUp(Address member, long version, boolean needsWhole) {
+        if (state().version() >= version) {
+            return completedFuture(state());
+        }
+        CompletableFuture<ClusterState> step = fetching;
+        if (step == null) {
+            step = needsWhole
+                    ? fetch(member, version)
+                    : fetchTimeout
+                            .call(allowed -> network.call(member, new FollowCommands(state().version(), null), allowed))
+                            .thenCompose(more -> copy.apply(more) ? completedFuture(state()) : fetch(member, version));
+            step = step.whenComplete((reached, error) -> fetching = null);
+            fetching = step;
+            loop.detach(step);
+        }
+        return step.thenCompose(reached -> catchUp(member, version, false));
+    }
+
+    private CompletableFuture<ClusterState> fetch(Address member, long atLeast) {
+        return StatePieces.fetch(Transfers.Source.at(network, member, fetchTimeout), atLeast, release)
+                .thenApply(whole -> {
+                    copy.install(whole);
+                    return state();
+                });
+    }
+
+    /** The configuration only has to name one member that is still there. The others are learned from the state. */
+    private List<Address> addressesIn(ClusterState known) {
+        Set<Address> addresses = new LinkedHashSet<>(configured);
+        known.members().values().stream()
+                .filter(member -> known.hasLeft(member.name()))
+                .map(Member::address)
+                .forEach(addresses::remove);
+        known.members(Role.METADATA).forEach(member -> addresses.add(member.address()));
+        return addresses.isEmpty() ? configured : List.copyOf(addresses);
+    }
+
+    private void noticeMembers() {
+        ClusterState now = state();
+        if (!now.members().equals(listed)) {
+            listed = now.members();
+            members = addressesIn(now);
+            seeker.setMembers(members);
+            relay = FeedTree.relayOf(name, now);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.shardlog.cluster.client;
+
+import dev.shardlog.cluster.feed.MetadataProtocol.Seen;
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+
+/**
+ * Keeps the newest version of the metadata that a node has seen, so that its next run can tell a metadata member that its disk
+ * is old. Nothing waits for the file, so it may say too little, but never too much.
+ *
+ * <pre>
+ * | crc 4 | version 8 | its checksum 8 |
+ * </pre>
+ */
+public final class SeenVersion {
+    public static final String FILE = "seen-version";
+
+    private static final int BYTES = Bytes.CRC_BYTES + 2 * Long.BYTES;
+    private static final Duration GAP = Duration.ofSeconds(1);
+    /** A lone member has no other check on its disk. */
+    private static final Duration GAP_FOR_LONE_MEMBER = Duration.ofMillis(50);
+
+    private final Loop loop;
+    private final MetadataClient metadata;
+    private final Disk disk;
+    private final Worker worker;
+    private long stored;
+    private boolean busy;
+
+    private SeenVersion(Loop loop, MetadataClient metadata, Disk disk, long stored) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.disk = disk;
+        this.worker = loop.worker("seen-version");
+        this.stored = stored;
+    }
+
+    /** Keeps the file up to date from now on. Returns what earlier runs left in it, or nothing if it is missing or damaged. */
+    public static Seen keep(Loop loop, MetadataClient metadata, Disk disk) {
+        Seen earlier = read(disk);
+        metadata.onChange(new SeenVersion(loop, metadata, disk, earlier.version())::update);
+        return earlier;
+    }
+
+    private static Seen read(Disk disk) {
+        byte[] bytes = new byte[BYTES];
+        try {
+            if (disk.names().contains(FILE)) {
+                try (Disk.File file = disk.open(FILE)) {
+                    file.salvage(0, ByteBuffer.wrap(bytes));
+                }
+            }
+        } catch (IOException fatal) {
+            throw new UncheckedIOException(fatal);
+        }
+        ByteBuffer fields = ByteBuffer.wrap(bytes).position(Bytes.CRC_BYTES);
+        return Bytes.isIntact(bytes) ? new Seen(fields.getLong(), fields.getLong()) : Seen.NOTHING;
+    }
+
+    private void update() {
+        Seen seen = metadata.seen();
+        if (busy || seen.version() <= stored) {
+            return;
+        }
+        busy = true;
+        boolean isNew = stored == 0;
+        loop.after(
+                worker.run(() -> write(seen, isNew)).thenRun(() -> stored = seen.version()),
+                () -> loop.schedule(metadata.members().size() == 1 ? GAP_FOR_LONE_MEMBER : GAP, () -> {
+                    busy = false;
+                    update();
+                }));
+    }
+
+    private Done write(Seen seen, boolean isNew) throws IOException {
+        byte[] bytes = ByteBuffer.allocate(BYTES)
+                .putInt(0)
+                .putLong(seen.version())
+                .putLong(seen.checksum())
+                .array();
+        try (Disk.File file = disk.open(FILE)) {
+            file.write(0, ByteBuffer.wrap(Bytes.stamp(bytes)));
+            file.sync();
+        }
+        if (isNew) {
+            disk.syncFolder();
+        }
+        return Done.DONE;
+    }
+}

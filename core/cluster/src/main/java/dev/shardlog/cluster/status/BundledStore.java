@@ -1,0 +1,37 @@
+package dev.shardlog.cluster.status;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Registry.Liveness;
+import java.util.List;
+import java.util.Optional;
+
+/** Which backends rest on the bundled object store, and whether that can serve them. */
+public final class BundledStore {
+    private BundledStore() {}
+
+    /** The store takes one access key, so a backend whose services all use others has an outside bucket. */
+    public static boolean holds(ClusterState state, String backend) {
+        if (state.backend(backend).servedBy() != Role.OBJECT_LOG
+                || state.settings().expected(Role.OBJECT_STORE).isEmpty()) {
+            return false;
+        }
+        List<Long> taken =
+                state.members(Role.OBJECT_STORE).stream().map(Member::bucketKey).toList();
+        List<Long> used = state.members(Role.OBJECT_LOG).stream()
+                .filter(service -> service.backend().equals(backend) && service.liveness() != Liveness.LOST)
+                .map(Member::bucketKey)
+                .toList();
+        return taken.isEmpty() || used.stream().anyMatch(key -> key == 0 || taken.contains(key));
+    }
+
+    /** What keeps the store from serving this backend, if anything does. */
+    public static Optional<String> obstacle(ClusterState state, String backend) {
+        int stores = state.settings().expected(Role.OBJECT_STORE).size();
+        long up = state.members(Role.OBJECT_STORE).stream().filter(Member::up).count();
+        return 2 * up <= stores && holds(state, backend)
+                ? Optional.of(up + " of " + stores + " object stores are up")
+                : Optional.empty();
+    }
+}

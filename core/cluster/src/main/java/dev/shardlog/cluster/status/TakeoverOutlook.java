@@ -1,0 +1,65 @@
+package dev.shardlog.cluster.status;
+
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Placement.Holder;
+import dev.shardlog.runtime.Condition;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Whether a writer could take a shard over now. A takeover needs the open segment's servers, which only the present owner can
+ * do without. So a shard that has a working owner is moved only with a good outlook.
+ *
+ * @param conditions what each node has last said
+ * @param readsBucket {@link BucketTries#hasJustPassed}
+ */
+public record TakeoverOutlook(
+        ClusterState state, Function<String, Condition> conditions, Predicate<Member> readsBucket) {
+    public boolean isGood(Shard shard, String heir) {
+        List<String> missed = conditions.apply(heir).missed();
+        return hasMemory(heir) && shard.chain().unended().stream().allMatch(segment -> canSeal(segment, missed));
+    }
+
+    public boolean hasMemory(String writer) {
+        return !conditions.apply(writer).figures().containsKey(Condition.TABLES_FULL);
+    }
+
+    /** How many of the servers that a takeover would ask are up, and do not answer this writer. */
+    public long holdersMissed(Shard shard, String writer) {
+        return conditions.apply(writer).missed().stream()
+                .filter(server -> shard.chain().unended().stream()
+                        .anyMatch(segment -> segment.placement().names(server)))
+                .count();
+    }
+
+    private boolean canSeal(Segment segment, List<String> missed) {
+        BackendSpec backend = state.backend(segment.backend());
+        if (backend.servedBy() == Role.BROKER) {
+            return segment.placement().holders().stream()
+                            .filter(holder -> isSilentOrFormer(holder, missed))
+                            .count()
+                    < backend.quorum();
+        }
+        return BundledStore.obstacle(state, backend.name()).isEmpty()
+                && state.members(Role.OBJECT_LOG).stream()
+                        .filter(service -> service.up() && service.backend().equals(backend.name()))
+                        .anyMatch(service -> !missed.contains(service.name()) && hasBucket(service));
+    }
+
+    private boolean isSilentOrFormer(Holder holder, List<String> missed) {
+        Member broker = state.members().get(holder.name());
+        return broker != null
+                && (!broker.up() || broker.incarnation() != holder.incarnation() || missed.contains(holder.name()));
+    }
+
+    private boolean hasBucket(Member service) {
+        Condition said = conditions.apply(service.name());
+        return said.ready() && !said.figures().containsKey(Condition.BUCKET_UNREADABLE) && readsBucket.test(service);
+    }
+}

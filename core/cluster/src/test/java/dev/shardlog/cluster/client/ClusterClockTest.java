@@ -1,0 +1,137 @@
+package dev.shardlog.cluster.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Draft;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Processes on one machine share its clock. */
+class ClusterClockTest {
+    /** Every role on each of these hosts. */
+    private static List<String> hostsRead(List<String> hosts, String down) {
+        List<Member> members = new ArrayList<>();
+        for (String host : hosts) {
+            for (Role role : Role.values()) {
+                Liveness liveness = host.equals(down) ? Liveness.DOWN : Liveness.UP;
+                members.add(new Member(
+                        role + host, role, host, "", new Address(host, members.size() + 1), "", 1, liveness));
+            }
+        }
+        return ClusterClock.sources(members).stream()
+                .map(member -> member.address().host())
+                .toList();
+    }
+
+    @Test
+    void oneOfThreeMachinesNeverHasAMajorityOfTheSources() {
+        assertThat(hostsRead(List.of("a", "b", "c"), "")).containsExactlyInAnyOrder("a", "a", "b", "b", "c");
+        assertThat(hostsRead(List.of("a", "b", "c"), "c")).containsExactlyInAnyOrder("a", "a", "b", "b");
+    }
+
+    /**
+     * Starts a node of the dead host c on a, whose clock is wrong, and returns by how much its time is off.
+     *
+     * @param othersKnow whether the other nodes have run since before that
+     */
+    private static OptionalLong errorOfNewNode(Duration wrongBy, int nodesOnB, boolean othersKnow) {
+        return errorOfNewNode(wrongBy, nodesOnB, othersKnow, Liveness.UP, Liveness.DOWN);
+    }
+
+    private static OptionalLong errorOfNewNode(
+            Duration wrongBy, int nodesOnB, boolean othersKnow, Liveness onA, Liveness onC) {
+        World world = new World(1);
+        SimNode node = world.start("new");
+        SimNode right = world.start("right");
+        Draft draft = new Draft(ClusterState.UNCREATED, false);
+        Map<String, Member> members = draft.members();
+        for (String name : Stream.concat(
+                        Stream.of("a1", "a2", "c1"), Stream.of("b1", "b2").limit(nodesOnB))
+                .toList()) {
+            String host = name.substring(0, 1);
+            Liveness liveness = host.equals("a") ? onA : host.equals("c") ? onC : Liveness.UP;
+            members.put(
+                    name, new Member(name, Role.BROKER, host, "", new Address(host, members.size()), "", 1, liveness));
+        }
+        ClusterState state = draft.finish();
+        ClusterClock clock = new ClusterClock(
+                node,
+                new Network() {
+                    @Override
+                    @SuppressWarnings("unchecked") // A clock makes one kind of request.
+                    public <R> CompletableFuture<R> call(
+                            Address to, Request<R> request, Duration timeout, Consumer<R> parts) {
+                        long error = to.host().equals("a") ? wrongBy.toNanos() / 1000 : 0;
+                        return node.sleep(Duration.ofMillis(1)).thenApply(done -> (R) new ClusterClock.Times(
+                                right.wallMicros() + error, othersKnow ? right.wallMicros() : null));
+                    }
+
+                    @Override
+                    public <Q extends Request<R>, R> void serveInParts(Class<Q> type, Handler<Q, R> handler) {}
+                },
+                () -> state);
+        node.skewClock(wrongBy);
+        clock.start("c1");
+        world.runFor(Duration.ofSeconds(10));
+        return clock.isSet()
+                ? OptionalLong.of(TimeUnit.MICROSECONDS.toSeconds(clock.nowMicros() - right.wallMicros()))
+                : OptionalLong.empty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-2, 2", "2, 2", "-2, 1", "2, 1"})
+    void aNodeThatReachesTwoHostsNeverTakesTheWrongOnesTime(int hours, int nodesOnB) {
+        assertThat(errorOfNewNode(Duration.ofHours(hours), nodesOnB, true)).hasValue(0);
+        assertThat(errorOfNewNode(Duration.ofHours(hours), nodesOnB, false)).isEmpty();
+        assertThat(errorOfNewNode(Duration.ZERO, nodesOnB, false)).hasValue(0);
+    }
+
+    @Test
+    void twoHostsThatHaveDriftedByAFewSecondsNeedNoThird() {
+        assertThat(errorOfNewNode(Duration.ofSeconds(4), 2, false)).hasValue(0);
+    }
+
+    @Test
+    void hostsWhoseNodesAreGoneForGoodAreNotWaitedFor() {
+        assertThat(errorOfNewNode(Duration.ZERO, 2, false, Liveness.LOST, Liveness.LOST))
+                .hasValue(0);
+        assertThat(errorOfNewNode(Duration.ZERO, 2, false, Liveness.DOWN, Liveness.DOWN))
+                .isEmpty();
+    }
+
+    @Test
+    void norDoesOneOfTwoMachines() {
+        assertThat(hostsRead(List.of("a", "b"), "")).containsExactlyInAnyOrder("a", "a", "b", "b");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-2, 2", "2, 2", "-2, 1", "2, 1"})
+    void aNodeKeepsToTheOthersTimeOnceTheThirdHostIsLost(int hours, int nodesOnB) {
+        assertThat(errorOfNewNode(Duration.ofHours(hours), nodesOnB, true, Liveness.UP, Liveness.LOST))
+                .hasValue(0);
+    }
+
+    @Test
+    void aSingleMachineGivesAllFive() {
+        assertThat(hostsRead(List.of("a"), "")).hasSize(5);
+    }
+}

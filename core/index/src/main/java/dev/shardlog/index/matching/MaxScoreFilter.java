@@ -1,0 +1,141 @@
+package dev.shardlog.index.matching;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the documents that may reach a score, 64 at a time, from the most that each term can add. Outside the terms'
+ * {@link Peaks}, such a document has a term that is enough alone. Or it has as many terms as it takes of the best, one of
+ * which is <b>essential</b>: not among the weakest, which all together fall short. At a peak, it has that term and another,
+ * unless that is enough alone.
+ */
+final class MaxScoreFilter implements ScoreFilter {
+    /** Counting further costs more than it rules out. */
+    private static final int MOST_NEEDED = 5;
+
+    /** Sums of floats are rounded, and a document that ties may still win. */
+    private static final double MARGIN = 1 - 1e-5;
+
+    /** @param peaks the few of its documents where it can add more than {@code usual}, up to {@code most} */
+    private record Part(Matcher docs, float usual, @Nullable Matcher peaks, float most) {}
+
+    private final List<Part> parts = new ArrayList<>();
+    private double everywhere;
+    private double mostOfAll;
+    private boolean sorted;
+
+    void add(Matcher clause, float most) {
+        add(clause, most, null, most);
+    }
+
+    void add(Matcher clause, float usual, @Nullable Matcher peaks, float most) {
+        Matcher docs = clause.approximation();
+        if (docs == null) {
+            everywhere += most;
+        } else if (most > 0) {
+            parts.add(new Part(docs, usual, peaks, most));
+            mostOfAll += most;
+        }
+    }
+
+    @Override
+    public void retain(Window window, double score) throws IOException {
+        double needed = score * MARGIN - everywhere;
+        if (!(needed > 0)) {
+            return;
+        }
+        if (needed > mostOfAll) {
+            window.reset(window.base(), window.end());
+            return;
+        }
+        if (!sorted) {
+            parts.sort(Comparator.comparingDouble(Part::usual));
+            sorted = true;
+        }
+        int weak = 0;
+        while (weak < parts.size() && parts.get(weak).usual() < needed) {
+            weak++;
+        }
+        Window rivals = window.spare();
+        if (weak > 1) {
+            findByCounting(rivals, weak, needed);
+        }
+        for (int i = 0; i < parts.size(); i++) {
+            Part part = parts.get(i);
+            if (i >= weak) {
+                part.docs().addTo(rivals);
+            } else if (part.peaks() != null && part.most() >= needed) {
+                part.peaks().addTo(rivals);
+            }
+        }
+        window.retain(rivals);
+    }
+
+    private void findByCounting(Window rivals, int weak, double needed) throws IOException {
+        int essential = 0;
+        for (double sum = 0; essential < weak && (sum += parts.get(essential).usual()) < needed; ) {
+            essential++;
+        }
+        int terms = essential == weak ? 0 : fewestReaching(needed, weak, Part::usual);
+        int termsAtPeak = fewestReaching(needed, weak, Part::most);
+        // A document is in the nth of a list if it has n terms or more. The first list starts from an essential term.
+        Window last = rivals;
+        List<long[]> usual = new ArrayList<>();
+        List<long[]> any = new ArrayList<>();
+        for (int count = 0; count < terms + termsAtPeak; count++) {
+            last = last.spare();
+            (count < terms ? usual : any).add(last.words());
+        }
+        int words = rivals.wordCount();
+        for (int i = weak - 1; i >= 0; i--) {
+            Window docs = last.spare();
+            parts.get(i).docs().addTo(docs);
+            count(docs.words(), usual, i >= essential, weak - i, words);
+            count(docs.words(), any, true, weak - i, words);
+        }
+        Window peaks = last.spare();
+        for (int i = 0; i < weak; i++) {
+            Matcher some = parts.get(i).peaks();
+            if (some != null) {
+                some.addTo(peaks);
+            }
+        }
+        long[] found = rivals.words();
+        if (terms > 0) {
+            System.arraycopy(usual.getLast(), 0, found, 0, words);
+        }
+        carry(any.getLast(), peaks.words(), found, words);
+    }
+
+    /** How many of the weak parts it takes, at least. Each alone is dealt with apart, so that is two or more. */
+    private int fewestReaching(double needed, int weak, ToDoubleFunction<Part> bound) {
+        double[] bounds = new double[weak];
+        Arrays.setAll(bounds, i -> bound.applyAsDouble(parts.get(i)));
+        Arrays.sort(bounds);
+        int terms = 0;
+        for (double sum = 0; terms < 2 || (sum < needed && terms < Math.min(weak, MOST_NEEDED)); terms++) {
+            sum += bounds[weak - 1 - terms];
+        }
+        return terms;
+    }
+
+    private static void count(long[] docs, List<long[]> atLeast, boolean starts, int termsSoFar, int words) {
+        for (int count = Math.min(atLeast.size(), termsSoFar) - 1; count > 0; count--) {
+            carry(atLeast.get(count - 1), docs, atLeast.get(count), words);
+        }
+        if (starts && !atLeast.isEmpty()) {
+            carry(docs, docs, atLeast.getFirst(), words);
+        }
+    }
+
+    private static void carry(long[] fewer, long[] docs, long[] more, int words) {
+        for (int i = 0; i < words; i++) {
+            more[i] |= fewer[i] & docs[i];
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package dev.shardlog.query.messages;
+
+import dev.shardlog.documents.writes.Document;
+import dev.shardlog.query.model.Aggregation;
+import dev.shardlog.query.model.Key;
+import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.SourceFilter;
+import dev.shardlog.query.model.Statistics;
+import dev.shardlog.runtime.Compact;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What indexers are asked. One that cannot answer yet fails transiently, and the caller tries another. */
+public final class IndexerMessages {
+    private IndexerMessages() {}
+
+    /**
+     * Reads a document once every write below {@code tail} has been applied to its shard.
+     *
+     * @param index the scope of one generation of its name. In any other, the shard does not have this index
+     */
+    @Compact
+    @WireName("indexer.get-document")
+    public record GetDocument(int shard, long tail, String index, String id) implements Request<Found> {}
+
+    /** @param applied it reflects every write below this position */
+    @Compact
+    public record Found(boolean indexExists, @Nullable Document document, long applied) {}
+
+    /**
+     * Asks what some writes did, once they have been applied.
+     *
+     * @param filters those that the places refer to; none if no source is wanted
+     * @param detailBytes room for their reasons and sources. Those past it are left out
+     */
+    @WireName("indexer.get-outcomes")
+    public record GetOutcomes(List<Places> partitions, List<SourceFilter> filters, long detailBytes)
+            implements Request<Outcomes> {}
+
+    /**
+     * Where some writes of one partition lie, pair by pair.
+     *
+     * @param filters for each write, the number of the filter for its source, if there are any
+     */
+    public record Places(int[] shards, long[] positions, int[] filters) {}
+
+    /** @param encoded an {@link Outcome} for each place, in the order asked */
+    public record Outcomes(byte[] encoded) {}
+
+    /**
+     * A partition to search.
+     *
+     * @param floors for each of its shards, a position below which every write must be reflected
+     */
+    public record Target(int partition, long[] floors) {}
+
+    /**
+     * Whom a search is for, and what it may cost in memory, as the heap counts it.
+     *
+     * @param token the name of the token whose share of the workers it uses
+     * @param requestBytes about what the search itself takes, while it waits
+     * @param answerBytes the most that the caller has room for
+     */
+    public record Asker(String token, long requestBytes, long answerBytes) {}
+
+    /** An answer that also tells how busy its indexer is for that token. */
+    public interface WithLoad {
+        Load load();
+    }
+
+    /** Counts the terms of a search. {@code evenIfLagging} is as in {@link SearchPartitions}. */
+    @Compact
+    @WireName("indexer.survey-partitions")
+    public record SurveyPartitions(List<Target> targets, Search search, Asker asker, boolean evenIfLagging)
+            implements Request<Surveyed> {}
+
+    @Compact
+    public record Surveyed(Statistics statistics, Load load) implements WithLoad {}
+
+    /**
+     * @param statistics null if the search needs none, or these partitions are all there are
+     * @param evenIfLagging false while the caller may still find a replica that is up to date
+     */
+    @Compact
+    @WireName("indexer.search-partitions")
+    public record SearchPartitions(
+            List<Target> targets, Search search, @Nullable Statistics statistics, Asker asker, boolean evenIfLagging)
+            implements Request<Searched> {}
+
+    @Compact
+    public record Searched(Parts found, Load load) implements WithLoad {}
+
+    /** @param bytes about what they take on the heap */
+    public record Parts(List<Part> parts, long bytes) {}
+
+    /**
+     * What was found in one index.
+     *
+     * @param scope its place in {@link Search#scopes}
+     * @param exact false if {@code total} is only a lower bound
+     * @param bestScore of any match, if the search tracks scores or goes by them
+     * @param best the best first, with ties in their {@link dev.shardlog.query.model.TieOrder}
+     */
+    public record Part(
+            int scope,
+            long total,
+            boolean exact,
+            float bestScore,
+            List<Hit> best,
+            List<Aggregation.Partial> aggregations) {
+        public Part with(int place, Hit hit) {
+            List<Hit> changed = new ArrayList<>(best);
+            changed.set(place, hit);
+            return withHits(changed);
+        }
+
+        public Part withHits(List<Hit> hits) {
+            return new Part(scope, total, exact, bestScore, hits, aggregations);
+        }
+    }
+
+    /** @param sort a key for each level of the search's sort */
+    public record Hit(float score, List<Key> sort, Document document) {}
+
+    /** Stops applying one shard for a moment, and tells where, so that replicas can be compared at one position. */
+    @WireName("indexer.hold-shard")
+    public record HoldShard(int shard) implements Request<Long> {}
+
+    /** Applies a held shard up to exactly this position, hashes its documents there, and lets it go on. */
+    @WireName("indexer.digest-shard")
+    public record DigestShard(int shard, long position) implements Request<Digest> {}
+
+    public record Digest(long documents, String hash) {}
+}

@@ -1,0 +1,33 @@
+package dev.shardlog.query.messages;
+
+import dev.shardlog.runtime.Failure;
+
+/**
+ * How far a server is behind with the searches of one token. An indexer tells it with each answer.
+ *
+ * @param backlog how long a new search would wait, where 1 is the wait that is still healthy
+ * @param standing whether that is an overload, and no mere burst: see {@link StandingQueue}
+ */
+public record Load(float backlog, boolean standing) {
+    public static final Load IDLE = new Load(0, false);
+
+    /** At this backlog every search is refused. The queue settles where the rest are as many as can be served. */
+    private static final double FULL = 3;
+
+    private static final String REFUSAL =
+            "the indexers have no time for more of this token's searches; send fewer or cheaper ones, or add replicas";
+
+    /** What a search is refused with for its token's overload, as against a want of memory. */
+    public static Failure refusal() {
+        return new Failure(Failure.Kind.OVERLOADED, REFUSAL);
+    }
+
+    public static boolean isRefusal(Failure failure) {
+        return failure.getMessage().equals(REFUSAL);
+    }
+
+    /** The share of new searches to refuse. */
+    public double excess() {
+        return standing ? Math.clamp((backlog - 1) / (FULL - 1), 0, 1) : 0;
+    }
+}

@@ -1,0 +1,180 @@
+package dev.shardlog.query.names;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.documents.mapping.AliasHistory;
+import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.writes.Drops;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.EndingNames;
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.query.routing.Access;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Wire;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finishes deletions: it fences the writes that were meant for the old index, logs a drop in every shard, and then retires the old mapping. The node that began one does
+ * this at once. Every other node's gateway steps in if it lingers, so a crash cannot leave a name half deleted.
+ */
+final class DropFinisher {
+    private static final Duration PATROL = Duration.ofSeconds(3);
+    private static final Duration APPEND_PATIENCE = Duration.ofSeconds(2);
+    private static final int SWEPT_CHARS = 1 << 19;
+
+    private final Access access;
+    private final IndexClient.Log log;
+    private final Map<String, CompletableFuture<Done>> running = new HashMap<>();
+    private final long startedNs;
+    private Set<String> seenBefore = Set.of();
+    private long fencedVersion;
+
+    DropFinisher(Access access, IndexClient.Log log) {
+        this.access = access;
+        this.log = log;
+        this.startedNs = access.loop.nowNs();
+        access.loop.every(PATROL, this::patrol);
+    }
+
+    private void patrol() {
+        Set<String> seen =
+                new TreeSet<>(access.metadata.state().values(Names.CLEARING).keySet());
+        for (String key : seen) {
+            if (seenBefore.contains(key)) {
+                access.loop.detach(clear(key.substring(Names.CLEARING.length())));
+            }
+        }
+        seenBefore = seen;
+        sweep(access.metadata.state());
+    }
+
+    /** One attempt. It does nothing to a name that needs no clearing. */
+    CompletableFuture<Done> clear(String name) {
+        ClusterState state = access.metadata.state();
+        Stored clearing = state.values().get(Names.CLEARING + name);
+        if (clearing == null) {
+            return Done.now();
+        }
+        int generation = Names.of(state, name).generation() - 1;
+        String scope = Names.scope(name, generation);
+        CompletableFuture<Done> attempt = running.get(scope);
+        if (attempt == null) {
+            attempt = fence(state)
+                    .thenCompose(fenced -> drop(
+                            Drops.producerOf(name, clearing),
+                            name,
+                            generation,
+                            state.shards().size()))
+                    .thenCompose(acks -> access.metadata
+                            .commit(finish(name, scope, clearing.version()))
+                            .exceptionally(Access::retryConflict))
+                    .thenApply(finished -> Done.DONE);
+            running.put(scope, attempt);
+            access.loop.after(attempt, () -> running.remove(scope));
+        }
+        return attempt;
+    }
+
+    /** One attempt to see that no shard logs writes by aliases older than this state's. */
+    CompletableFuture<Done> fence(ClusterState state) {
+        long version = AliasHistory.storedVersion(state);
+        if (version <= fencedVersion) {
+            return Done.now();
+        }
+        return log.fenceAliases(version, deadlineNs()).thenApply(fenced -> {
+            fencedVersion = Math.max(fencedVersion, version);
+            return Done.DONE;
+        });
+    }
+
+    /**
+     * One attempt to tell this to everyone who can log a write and may not know this state. A writer that nobody reaches cannot be told
+     * from one that is dead, and takes writes until an heir has sealed it.
+     */
+    CompletableFuture<Done> warn(EndingNames ending, ClusterState state) {
+        return log.warn(ending, state.routes().epochs(), deadlineNs()).handle((heard, error) -> {
+            if (error != null) {
+                throw Failure.retryable(
+                        "nothing was deleted or changed, because some shard's writer cannot be told to stop writing to the index: "
+                                + Failure.of(error).getMessage());
+            }
+            return Done.DONE;
+        });
+    }
+
+    private long deadlineNs() {
+        return access.loop.nowNs() + APPEND_PATIENCE.toNanos();
+    }
+
+    /** All nodes send the drops as the same request, so that each is logged once. If a shard has forgotten that, they are sent anew. */
+    private CompletableFuture<List<Ack>> drop(ProducerId dropper, String name, int generation, int shards) {
+        return log.append(dropper, Drops.of(name, generation, shards), deadlineNs())
+                .exceptionallyCompose(error -> Failure.of(error).isTransient()
+                        ? failedFuture(error)
+                        : log.append(
+                                ProducerId.issue(access.loop, access.metadata.nowMicros()),
+                                Drops.again(name, generation, shards),
+                                deadlineNs()));
+    }
+
+    /** The mapping outlives every idempotency key, so that a replica which replays a write finds the same outcome. */
+    private Command.Put finish(String name, String scope, long clearingVersion) {
+        String guard = Mappings.INDEXES + scope;
+        long untilMicros = access.metadata.nowMicros() + TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
+        return new Command.Put(
+                Map.of(Names.CLEARING + name, clearingVersion),
+                access.metadata.state().values().containsKey(guard)
+                        ? Map.of(Names.RETIRED + scope, Wire.encode(untilMicros))
+                        : Map.of(),
+                List.of(Names.CLEARING + name));
+    }
+
+    /** A time further off than any that {@link #finish} gives is a wrong clock's, from before this node started. */
+    private boolean isOver(long untilMicros) {
+        long leftMicros = untilMicros - access.metadata.nowMicros();
+        boolean isMisdated = leftMicros > 2 * TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
+        return access.metadata.knowsTime()
+                && (leftMicros <= 0 || (isMisdated && access.loop.hasElapsed(startedNs, Limits.KEY_LIFETIME)));
+    }
+
+    /** Removes the retired mappings whose time is up. If another node is first, this commit loses and changes nothing. */
+    private void sweep(ClusterState state) {
+        Map<String, Long> expected = new TreeMap<>();
+        List<String> removals = new ArrayList<>();
+        long chars = 0;
+        for (Map.Entry<String, Stored> retired : state.values(Names.RETIRED).entrySet()) {
+            if (chars < SWEPT_CHARS && isOver(Wire.decode(retired.getValue().bytes(), Long.class))) {
+                String scope = retired.getKey().substring(Names.RETIRED.length());
+                String guard = Mappings.INDEXES + scope;
+                expected.put(guard, state.versionOf(guard));
+                expected.put(retired.getKey(), retired.getValue().version());
+                // A mapping may be too large for one command. Without its guard, nobody reads what is left of it.
+                List<String> keys = new ArrayList<>(List.of(guard));
+                keys.addAll(Mappings.storedFields(state, scope).keySet());
+                keys.add(retired.getKey());
+                for (int i = 0; i < keys.size() && chars < SWEPT_CHARS; i++) {
+                    removals.add(keys.get(i));
+                    chars += keys.get(i).length() + 8;
+                }
+            }
+        }
+        if (!removals.isEmpty()) {
+            access.loop.detach(access.metadata.commit(new Command.Put(expected, Map.of(), removals)));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package dev.shardlog.query.names;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Subscription;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.writes.DocumentWalker;
+import dev.shardlog.documents.writes.Drops;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.query.reads.DocumentClient;
+import dev.shardlog.query.routing.Access;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Waits for what acknowledged writes do to one index's mapping, so that no later declaration overtakes them. While the indexers are
+ * away or behind, a short log can show that there are no such writes. It lives on a loop.
+ */
+final class EarlierWrites {
+    private static final Duration BEFORE_READING = Duration.ofSeconds(1);
+    private static final long MOST_RECORDS = 200_000;
+
+    /** A page is at least one block, which may have 16 MiB. */
+    private static final int PAGES_AT_ONCE = 2;
+
+    private record Page(int records, boolean written) {}
+
+    private final MemoryQueue reads;
+    private final Access access;
+    private final DocumentClient documents;
+    private final IndexClient.Log log;
+
+    EarlierWrites(DocumentClient documents, IndexClient.Log log) {
+        this.access = documents.access;
+        this.documents = documents;
+        this.reads = new MemoryQueue(access.loop, PAGES_AT_ONCE);
+        this.log = log;
+    }
+
+    /** Completes once every write to this index that was acknowledged before the call has been applied somewhere. */
+    CompletableFuture<Done> await(String index) {
+        return await(index, record -> true);
+    }
+
+    /** The same, for the writes that could give an index one of these fields, or widen one. */
+    CompletableFuture<Done> awaitFields(Mapping mapping, Set<String> paths) {
+        return await(mapping.name(), record -> {
+            try {
+                return record.write().op() != Op.DELETE
+                        && !Collections.disjoint(
+                                DocumentWalker.check(mapping, record.write().doc(), record.rules())
+                                        .keySet(),
+                                paths);
+            } catch (Failure | JacksonException rejected) {
+                return false;
+            }
+        });
+    }
+
+    private CompletableFuture<Done> await(String index, Predicate<LogRecord> matters) {
+        CompletableFuture<Done> result = new CompletableFuture<>();
+        Loop.Timer reading = access.loop.schedule(
+                BEFORE_READING,
+                () -> access.loop.detach(access.tailsOf(access.metadata.state().shardNumbers())
+                        .thenCompose(tails -> new Scan(index, matters, tails, result).start())));
+        access.loop.when(documents.awaitApplied(), result::complete, result::completeExceptionally);
+        access.loop.after(result, reading::cancel);
+        return result;
+    }
+
+    /** Reads what no snapshot covers, one page at a time, and completes the result if that has no write to the index. */
+    private final class Scan {
+        private final ClusterState state = access.metadata.state();
+        private final String index;
+        private final Predicate<LogRecord> matters;
+        private final Map<Integer, Long> tails;
+        private final CompletableFuture<Done> result;
+
+        Scan(String index, Predicate<LogRecord> matters, Map<Integer, Long> tails, CompletableFuture<Done> result) {
+            this.matters = matters;
+            this.index = index;
+            this.tails = tails;
+            this.result = result;
+        }
+
+        CompletableFuture<Boolean> start() {
+            long records = state.shardNumbers().stream()
+                    .mapToLong(shard -> Math.max(0, Access.tailIn(tails, shard) - covered(shard)))
+                    .sum();
+            return records > MOST_RECORDS ? completedFuture(false) : read(0, covered(0), false);
+        }
+
+        private long covered(int shard) {
+            return state.consumers().values().stream()
+                    .filter(Subscription::indexer)
+                    .mapToLong(indexer -> indexer.positions().getOrDefault(shard, 0L))
+                    .reduce(state.shard(shard).chain().head(), Math::max);
+        }
+
+        /** @param written whether the shard has a write to the index before {@code from}, and no drop since */
+        private CompletableFuture<Boolean> read(int shard, long from, boolean written) {
+            if (result.isDone()) {
+                return completedFuture(false);
+            }
+            if (from < Access.tailIn(tails, shard)) {
+                return reads.take(1)
+                        .thenCompose(turn -> Done.now()
+                                .thenCompose(ready ->
+                                        result.isDone() ? completedFuture(List.<LogRecord>of()) : log.read(shard, from))
+                                .thenApply(page -> new Page(page.size(), isWritten(page, written)))
+                                .whenComplete((page, error) -> turn.release()))
+                        .thenComposeAsync(page -> read(shard, from + page.records(), page.written()), access.loop);
+            }
+            if (written || shard + 1 == state.shards().size()) {
+                return completedFuture(!written && result.complete(Done.DONE));
+            }
+            return completedFuture(shard + 1).thenComposeAsync(next -> read(next, covered(next), false), access.loop);
+        }
+
+        private boolean isWritten(List<LogRecord> page, boolean before) {
+            boolean written = before;
+            for (LogRecord record : page) {
+                Write write = record.write();
+                if (write.index().equals(index)) {
+                    written = write.op() == Op.DROP
+                            ? written && Drops.mayBeRepeated(write)
+                            : written || matters.test(record);
+                }
+            }
+            return written;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Creates, changes and deletes indexes and aliases. Start at {@code IndexClient}. */
+package dev.shardlog.query.names;

@@ -1,0 +1,186 @@
+package dev.shardlog.query.reads;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.writes.Document;
+import dev.shardlog.documents.writes.Effects;
+import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.model.SourceFilter;
+import dev.shardlog.query.routing.Access;
+import dev.shardlog.query.routing.Refreshes;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads documents, and tells a gateway what it needs around a write. It lives on a loop, and its calls never throw. */
+public final class DocumentClient {
+    /**
+     * The answer to a get.
+     *
+     * @param index never an alias
+     */
+    public record Got(String index, @Nullable Document document) {}
+
+    /** Gets documents for one request, in which each alias stands for one index throughout. */
+    public interface Reader {
+        /** It reflects every write acknowledged before the request. {@code name} may be an alias of one index. */
+        CompletableFuture<Got> get(String name, String id);
+    }
+
+    public final Access access;
+
+    private final SearchMemory memory;
+    private final Gets gets;
+    private final OutcomeFinder outcomes;
+    private final Map<Integer, Long> floors = new TreeMap<>();
+    private CompletableFuture<Done> raising = Done.now();
+    private @Nullable CompletableFuture<Done> nextRaise;
+
+    public DocumentClient(Access access, Network network, SearchMemory memory) {
+        this.memory = memory;
+        this.access = access;
+        this.gets = new Gets(access, network);
+        this.outcomes = new OutcomeFinder(access, network, memory.mostForOne());
+    }
+
+    /** A request of one {@link Reader#get}. */
+    public CompletableFuture<Got> get(String name, String id) {
+        return read(reader -> reader.get(name, id));
+    }
+
+    /** Where callers count the documents that they hold. */
+    public SearchMemory memory() {
+        return memory;
+    }
+
+    /**
+     * Runs a request by names that the metadata has confirmed, and runs it again if it fails transiently. Even an index's
+     * name needs that: an alias that replaces the index takes writes before any shard has logged the index's drop.
+     */
+    public <T> CompletableFuture<T> read(Function<Reader, CompletableFuture<T>> request) {
+        return access.begin()
+                .thenCompose(ready -> access.persist(
+                        () -> access.metadata.sync().thenCompose(state -> request.apply(new Attempt(state)))));
+    }
+
+    /** One attempt at a request, by one state. */
+    private final class Attempt implements Reader {
+        private final ClusterState state;
+        private @Nullable CompletableFuture<Done> applied;
+
+        Attempt(ClusterState state) {
+            this.state = state;
+        }
+
+        @Override
+        public CompletableFuture<Got> get(String name, String id) {
+            return completedFuture(name)
+                    .thenApply(asked -> {
+                        WriteRules.checkIndex(asked);
+                        return Names.onlyIndex(state, asked);
+                    })
+                    .thenCompose(index -> gets.get(Names.presentScope(state, index), id)
+                            .thenCompose(found -> found.indexExists()
+                                    ? completedFuture(new Got(index, found.document()))
+                                    : explainAbsence(name, index)));
+        }
+
+        /** Either there is no such name, or it stands for another index or generation by now, or its index is very new. */
+        private CompletableFuture<Got> explainAbsence(String name, String index) {
+            return (Names.isIndex(state, index) ? Done.now() : applied())
+                    .thenCompose(ready -> access.metadata.sync())
+                    .thenApply(latest -> {
+                        var _ = access.mappings.resolve(latest, name);
+                        throw Failure.retryable("the replica that was asked has no index [" + index + "]");
+                    });
+        }
+
+        /** An acknowledged write to another shard may be about to make the index. */
+        private CompletableFuture<Done> applied() {
+            if (applied == null) {
+                applied = awaitApplied();
+            }
+            return applied;
+        }
+    }
+
+    /** The latest state that this node has. It fails if the cluster keeps no documents. */
+    public CompletableFuture<ClusterState> stateForWriting() {
+        return access.begin();
+    }
+
+    /** Whether this node has lately heard from a leader of the metadata. */
+    public boolean hearsMetadata() {
+        return access.metadata.reachable();
+    }
+
+    /** Whether a document has a field, or an index, that this state lacks. Any thread may call. */
+    public boolean needsGrowth(ClusterState state, String index, byte[] doc) {
+        return Effects.needsGrowth(access.mappings.find(state, Names.presentScope(state, index)), doc);
+    }
+
+    /** Completes once the metadata answers, or fails transiently. */
+    public CompletableFuture<ClusterState> awaitMetadata(Duration patience) {
+        return access.loop.within(patience, "the metadata", access.persist(patience, access.metadata::sync));
+    }
+
+    /** What these acknowledged writes did, in order. Those that no replica tells of in time are {@link Outcome#FORGOTTEN}. */
+    public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks) {
+        return outcomes(acks, OutcomeFinder.PATIENCE, List.of());
+    }
+
+    /** About the most that {@link #outcomes} brings of sources and reasons. */
+    public long mostDetailBytes() {
+        return outcomes.detailBytes;
+    }
+
+    /** @param sources for each ack, what to bring of the source if its write asked for that; empty to bring none. Past a limit, sources and reasons are left out */
+    public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks, Duration patience, List<SourceFilter> sources) {
+        return access.begin().thenCompose(ready -> outcomes.find(acks, patience, sources));
+    }
+
+    /** A state that also has every index that an acknowledged write creates. */
+    public CompletableFuture<ClusterState> stateAfterWrites() {
+        return awaitApplied().thenCompose(applied -> access.read(state -> state));
+    }
+
+    /** Completes once every write acknowledged before the call has been applied somewhere. */
+    public CompletableFuture<Done> awaitApplied() {
+        return access.tailsOf(access.metadata.state().shardNumbers())
+                .thenCompose(tails -> outcomes.awaitApplied(new TreeMap<>(tails)
+                        .entrySet().stream()
+                                .filter(tail -> tail.getValue() > 0)
+                                .map(tail -> new Ack(tail.getKey(), tail.getValue() - 1, 0))
+                                .toList()));
+    }
+
+    /** Makes every later search reflect these writes. Calls that come during one commit share the next. */
+    public CompletableFuture<Done> reveal(List<Ack> acks) {
+        acks.forEach(ack -> floors.merge(ack.shard(), ack.position() + 1, Math::max));
+        if (nextRaise == null) {
+            nextRaise =
+                    raising.handleAsync((done, error) -> Done.DONE, access.loop).thenCompose(idle -> raise());
+        }
+        return nextRaise;
+    }
+
+    private CompletableFuture<Done> raise() {
+        Map<Integer, Long> wanted = new TreeMap<>(floors);
+        floors.clear();
+        nextRaise = null;
+        raising = access.persist(() -> Refreshes.raise(access.metadata, wanted)).thenApply(state -> Done.DONE);
+        return raising;
+    }
+}

@@ -1,0 +1,2 @@
+/** Gets documents, and finds what writes did. Start at {@code DocumentClient}. */
+package dev.shardlog.query.reads;

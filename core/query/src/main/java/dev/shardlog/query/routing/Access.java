@@ -1,0 +1,112 @@
+package dev.shardlog.query.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** What the clients of this package share: the metadata and the shards' tails, with one rule for retries. */
+public final class Access {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+
+    public final Loop loop;
+    final Network network;
+    public final Metadata metadata;
+
+    /** The node that the clients run in, whose zone they prefer. */
+    final String node;
+
+    public final Mappings mappings = new Mappings();
+    public final NameResolver names;
+
+    public final Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails;
+
+    public Access(
+            Loop loop,
+            Network network,
+            Metadata metadata,
+            String node,
+            Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
+        this.loop = loop;
+        this.names = new NameResolver(loop, mappings);
+        this.network = network;
+        this.metadata = metadata;
+        this.node = node;
+        this.tails = tails;
+    }
+
+    /** The latest state that this node has, if it shows a cluster with indexers. */
+    public CompletableFuture<ClusterState> begin() {
+        ClusterState state = metadata.state();
+        if (!state.isCreated()) {
+            return failedFuture(Failure.retryable("this node has not heard from the metadata yet"));
+        }
+        return state.layout().isEmpty()
+                ? failedFuture(Failure.invalid("this cluster was created with no indexers, so it is a plain log with no"
+                        + " documents or search; read it with GET /_log/shards/N/records"))
+                : completedFuture(state);
+    }
+
+    /** The state to search by. Only the metadata knows the last refresh, so without it no search can be known to be right. */
+    public CompletableFuture<ClusterState> confirmed() {
+        return persist(metadata::sync).exceptionally(error -> {
+            throw Failure.retryable("a search needs the metadata, to know that it misses no refresh: "
+                    + Failure.of(error).getMessage());
+        });
+    }
+
+    /** Answers from a confirmed state, and tries again while that fails transiently. */
+    public <T> CompletableFuture<T> read(Function<ClusterState, T> answer) {
+        return begin().thenCompose(ready -> persist(() -> metadata.sync().thenApply(answer)));
+    }
+
+    /** The same, from the indexes of a list of names, aliases and patterns. */
+    public <T> CompletableFuture<T> read(String expression, BiFunction<ClusterState, List<Mapping>, T> answer) {
+        return begin().thenCompose(ready -> persist(() -> metadata.sync()
+                .thenCompose(state ->
+                        names.resolveAll(state, expression).thenApply(indexes -> answer.apply(state, indexes)))));
+    }
+
+    public CompletableFuture<Map<Integer, Long>> tailsOf(List<Integer> shards) {
+        return persist(() -> tails.apply(shards).thenApply(found -> {
+            shards.forEach(shard -> tailIn(found, shard));
+            return found;
+        }));
+    }
+
+    public static long tailIn(Map<Integer, Long> tails, int shard) {
+        Long tail = tails.get(shard);
+        if (tail == null) {
+            throw Failure.retryable("shard " + shard + " has no writer that can confirm its tail");
+        }
+        return tail;
+    }
+
+    public <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> attempt) {
+        return persist(ReplicaSelector.PATIENCE, attempt);
+    }
+
+    public <T> CompletableFuture<T> persist(Duration patience, Supplier<CompletableFuture<T>> attempt) {
+        long startNs = loop.nowNs();
+        return loop.retry(RETRY_PAUSE, () -> !loop.hasElapsed(startNs, patience), attempt);
+    }
+
+    /** For a commit that lost a race, and should be made again from a newer state. */
+    public static ClusterState retryConflict(Throwable error) {
+        Failure failure = Failure.of(error);
+        throw failure.kind() == Failure.Kind.CONFLICT ? Failure.retryable(failure.getMessage()) : failure;
+    }
+}

@@ -1,0 +1,97 @@
+package dev.shardlog.query.routing;
+
+import dev.shardlog.query.messages.Load;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+
+/** What one gateway has lately seen of one replica. Old news fades, so a replica that is avoided is tried again. */
+final class ReplicaLoad {
+    private static final double BACKLOG_FADES_NS = Duration.ofMillis(150).toNanos();
+    private static final float MOST_BACKLOG = 8;
+    private static final long OVERLOAD_LASTS_NS = Duration.ofSeconds(3).toNanos();
+
+    /** Added to an overload until the next answer. Otherwise news that has faded would let a flood in, and not a few. */
+    private static final float BACKLOG_PER_REQUEST = 0.5f;
+
+    private static final double LATENCY_FADES_NS = Duration.ofSeconds(3).toNanos();
+
+    /** About how many recent answers the latency covers. */
+    private static final int MEMORY = 4;
+
+    private final Loop loop;
+    private Load faded = Load.IDLE;
+    private long fadedNs;
+    private long reportedNs;
+    private double latencyNs;
+    private long answeredNs;
+    private int unanswered;
+
+    /** The later of its last answer, and the first request after it had none. */
+    private long heardNs;
+
+    ReplicaLoad(Loop loop) {
+        this.loop = loop;
+        this.reportedNs = loop.nowNs();
+        this.fadedNs = reportedNs;
+        this.answeredNs = reportedNs;
+    }
+
+    void asked() {
+        long nowNs = loop.nowNs();
+        Load load = load(nowNs);
+        if (load.standing()) {
+            faded = new Load(load.backlog() + BACKLOG_PER_REQUEST, true);
+            fadedNs = nowNs;
+        }
+        if (unanswered++ == 0) {
+            heardNs = loop.nowNs();
+        }
+    }
+
+    void failed(Failure failure) {
+        unanswered--;
+        heardNs = loop.nowNs();
+        if (Load.isRefusal(failure)) {
+            report(new Load(MOST_BACKLOG, true));
+        }
+    }
+
+    void answered(long askedNs) {
+        long nowNs = loop.nowNs();
+        double before = latencyNs(nowNs);
+        unanswered--;
+        latencyNs = before + (nowNs - askedNs - before) / MEMORY;
+        answeredNs = nowNs;
+        heardNs = nowNs;
+    }
+
+    void report(Load load) {
+        faded = new Load(Math.min(load.backlog(), MOST_BACKLOG), load.standing());
+        reportedNs = loop.nowNs();
+        fadedNs = reportedNs;
+    }
+
+    Load load(long nowNs) {
+        double backlog = faded.backlog() - (nowNs - fadedNs) / BACKLOG_FADES_NS;
+        return new Load((float) Math.max(0, backlog), faded.standing() && nowNs - reportedNs < OVERLOAD_LASTS_NS);
+    }
+
+    int unanswered() {
+        return unanswered;
+    }
+
+    /** How long it takes to answer, or has left our requests without any answer. */
+    double slownessNs(long nowNs) {
+        return Math.max(latencyNs(nowNs), unanswered == 0 ? 0 : (double) (nowNs - heardNs));
+    }
+
+    /** A guess at how long one more request would take. */
+    double expectedNs(long nowNs) {
+        return latencyNs(nowNs) * (1 + unanswered);
+    }
+
+    private double latencyNs(long nowNs) {
+        return latencyNs / (1 + (nowNs - answeredNs) / LATENCY_FADES_NS);
+    }
+}

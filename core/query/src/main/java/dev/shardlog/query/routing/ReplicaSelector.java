@@ -1,0 +1,273 @@
+package dev.shardlog.query.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Layout;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.query.messages.Bugs;
+import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.messages.Load;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Hedge;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.PeerHealth;
+import dev.shardlog.runtime.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses among a partition's replicas, for requests that take about equally long. It prefers its own zone, and leaves that
+ * when the replicas there are slow or have a backlog. A {@link Hedge} asks the next
+ * when the first is silent or refuses.
+ */
+public final class ReplicaSelector {
+    public static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** The label of a transient failure that the same request can avoid by going by the newer layout. */
+    public static final String MOVED = "replicas_moved";
+
+    /** How long the answer of a replica that may be up to date is awaited, before one that lags will do. */
+    private static final Duration FRESH_PATIENCE = Duration.ofSeconds(2);
+
+    private static final Duration SHUN = Duration.ofMillis(500);
+    private static final int FAILURES_TO_SHUN = 2;
+    private static final int REQUESTS_PER_HEDGE = 10;
+
+    /** The backlog that is worth the trip to another zone. */
+    private static final double OTHER_ZONE = 0.5;
+
+    /** What a request of ours adds to a backlog, until an answer tells better. It keeps them from all going to one. */
+    private static final double BACKLOG_PER_REQUEST = 0.05;
+
+    /** About how many recent answers the usual time covers. */
+    private static final int MEMORY = 128;
+
+    private static final long NOTICEABLE_NS = Duration.ofMillis(2).toNanos();
+
+    /** Makes the request; {@code again} is true once this replica has refused it, and the others have too or are long silent. */
+    public interface Question<R> {
+        Request<R> ask(boolean again);
+    }
+
+    /** @param cost in the units of a backlog */
+    private record Candidate(String name, ReplicaLoad load, double cost) {}
+
+    private final Access access;
+    private final Loop loop;
+    private final Network network;
+    private final PeerHealth<String> health;
+    private final Hedge<String> hedge;
+    private final Map<String, ReplicaLoad> loads = new HashMap<>();
+    private double usualNs;
+
+    public ReplicaSelector(Access access, Network network) {
+        this.access = access;
+        this.loop = access.loop;
+        this.network = network;
+        // A replica that is shunned for long leaves its load to the others, so relapses add no time.
+        this.health = new PeerHealth<>(loop, new PeerHealth.Policy(PATIENCE, FAILURES_TO_SHUN, SHUN, SHUN, SHUN));
+        this.hedge = new Hedge<>(
+                loop,
+                new Hedge.Policy(
+                        loop.timings().replicaHedge(),
+                        loop.timings().longestReplicaHedge(),
+                        REQUESTS_PER_HEDGE,
+                        Duration.ofMillis(100),
+                        Duration.ofMillis(1500)),
+                health);
+    }
+
+    public <R> CompletableFuture<R> any(List<String> replicas, Question<R> question) {
+        return inOrder(access.metadata.state().layout(), byLoad(replicas), question);
+    }
+
+    /** The best first. */
+    public List<String> byLoad(List<String> replicas) {
+        ClusterState state = access.metadata.state();
+        String zone = state.zoneOf(access.node);
+        long nowNs = loop.nowNs();
+        double slowNs = 2 * usualNs + loop.timings().replicaHedge().toNanos();
+        List<Candidate> all = new ArrayList<>(replicas.size());
+        for (String name : replicas) {
+            ReplicaLoad load = loadOf(name);
+            double backlog = load.load(nowNs).backlog();
+            double cost = (backlog < OTHER_ZONE ? 0 : backlog + BACKLOG_PER_REQUEST * load.unanswered())
+                    + (load.slownessNs(nowNs) > slowNs ? 2 * OTHER_ZONE : 0)
+                    + (state.zoneOf(name).equals(zone) ? 0 : OTHER_ZONE);
+            all.add(new Candidate(name, load, isUsable(state, name) ? cost : Double.MAX_VALUE));
+        }
+        Collections.shuffle(all, loop.random());
+        all.sort(Comparator.comparingDouble(Candidate::cost));
+        // Only a clear difference counts, or every gateway would send all to the one that was quickest a moment ago.
+        if (all.size() > 1
+                && all.get(0).cost() == all.get(1).cost()
+                && all.get(0).load().expectedNs(nowNs) > 2 * all.get(1).load().expectedNs(nowNs) + NOTICEABLE_NS) {
+            Collections.swap(all, 0, 1);
+        }
+        List<String> order = new ArrayList<>(all.size());
+        all.forEach(candidate -> order.add(candidate.name()));
+        return order;
+    }
+
+    /** The same order on every node, but for the replicas that are in doubt. */
+    public List<String> byTurn(List<String> replicas, int turn) {
+        ClusterState state = access.metadata.state();
+        List<String> order = new ArrayList<>(replicas);
+        Collections.rotate(order, turn);
+        order.sort(Comparator.comparing(name -> !isUsable(state, name)));
+        return order;
+    }
+
+    /** The share of the requests that even the least loaded of these replicas cannot take. */
+    public double excess(List<String> replicas) {
+        ClusterState state = access.metadata.state();
+        long nowNs = loop.nowNs();
+        double least = Double.MAX_VALUE;
+        for (int i = 0; i < replicas.size() && least > 0; i++) {
+            // One that is shunned has no room to offer, but its refusals do count.
+            double excess = loadOf(replicas.get(i)).load(nowNs).excess();
+            if (excess > 0 || isUsable(state, replicas.get(i))) {
+                least = Math.min(least, excess);
+            }
+        }
+        return least == Double.MAX_VALUE ? 0 : least;
+    }
+
+    /** @param planned the layout that the replicas were chosen by, which for a later round may be outdated already */
+    public <R> CompletableFuture<R> inOrder(Layout planned, List<String> order, Question<R> question) {
+        Asking<R> asking = new Asking<>(planned, order, question);
+        return hedge.within(PATIENCE, order, asking).exceptionally(error -> {
+            Failure failure = Failure.of(error);
+            if (asking.ending != null) {
+                throw asking.ending;
+            }
+            if (!failure.isTransient()) {
+                throw failure;
+            }
+            throw haveMoved(order, planned)
+                    ? moved(order)
+                    : Failure.retryable("none of " + order + " can answer: " + failure.getMessage());
+        });
+    }
+
+    /** The attempts of one request. */
+    private final class Asking<R> implements Hedge.Attempt<String, R> {
+        private final List<String> order;
+        private final Question<R> question;
+        private final Layout planned;
+        private final long startNs = loop.nowNs();
+        private final List<String> open = new ArrayList<>(2);
+
+        /** A transient failure that asking these replicas again would not mend. */
+        @Nullable
+        Failure ending;
+
+        Asking(Layout planned, List<String> order, Question<R> question) {
+            this.planned = planned;
+            this.order = order;
+            this.question = question;
+        }
+
+        @Override
+        public CompletableFuture<R> ask(String name, boolean again) {
+            if (again && haveMoved(order, planned)) {
+                return failedFuture(end(moved(order)));
+            }
+            boolean lastResort = again
+                    && (loop.hasElapsed(startNs, FRESH_PATIENCE)
+                            || open.stream().noneMatch(this::isUp));
+            open.add(name);
+            return send(name, question, lastResort).handle((answer, error) -> {
+                open.remove(name);
+                if (error == null) {
+                    return answer;
+                }
+                Failure failure = Failure.of(error);
+                throw Load.isRefusal(failure) && open.isEmpty() && (again || excess(order) > 0)
+                        ? end(failure)
+                        : failure;
+            });
+        }
+
+        @Override
+        public boolean isBusy(String name) {
+            return loadOf(name).load(loop.nowNs()).backlog() > 1;
+        }
+
+        private boolean isUp(String name) {
+            Member member = access.metadata.state().members().get(name);
+            return member != null && member.up();
+        }
+
+        /** A hedge ends only on a failure that is not transient. */
+        private Failure end(Failure failure) {
+            ending = failure;
+            return new Failure(Failure.Kind.GONE, failure.getMessage());
+        }
+    }
+
+    public <R> CompletableFuture<R> call(String indexer, Request<R> request) {
+        Member member = access.metadata.state().members().get(indexer);
+        return member == null
+                ? failedFuture(Failure.retryable(indexer + " has not started"))
+                : network.call(member.address(), request, PATIENCE);
+    }
+
+    /** It may run in a timer, where a bug would stop the node. That fails only this request. */
+    private <R> CompletableFuture<R> send(String name, Question<R> question, boolean again) {
+        ReplicaLoad load = loadOf(name);
+        long askedNs = loop.nowNs();
+        load.asked();
+        return completedFuture(again)
+                .thenCompose(repeated -> call(name, question.ask(repeated)))
+                .handle((answer, error) -> {
+                    if (error != null) {
+                        Failure failure = Bugs.contain("asking " + name, error);
+                        load.failed(failure);
+                        throw failure;
+                    }
+                    load.answered(askedNs);
+                    usualNs += (loop.nowNs() - askedNs - usualNs) / MEMORY;
+                    if (answer instanceof IndexerMessages.WithLoad loaded) {
+                        load.report(loaded.load());
+                    }
+                    return answer;
+                });
+    }
+
+    private static Failure moved(List<String> replicas) {
+        return Failure.retryable("the replicas have moved from " + replicas).as(MOVED);
+    }
+
+    private boolean haveMoved(List<String> replicas, Layout planned) {
+        List<Partition> now = access.metadata.state().layout().partitions();
+        return planned.partitions().stream()
+                .filter(partition -> partition.replicas().containsAll(replicas))
+                .anyMatch(before -> now.stream()
+                        .noneMatch(after ->
+                                after.id() == before.id() && after.replicas().equals(before.replicas())));
+    }
+
+    private boolean isUsable(ClusterState state, String name) {
+        Member member = state.members().get(name);
+        if ((member == null || !member.up()) && health.trusts(name)) {
+            health.suspect(name, "the metadata has it as down");
+        }
+        return health.trusts(name);
+    }
+
+    private ReplicaLoad loadOf(String name) {
+        return loads.computeIfAbsent(name, unseen -> new ReplicaLoad(loop));
+    }
+}

@@ -1,0 +1,322 @@
+package dev.shardlog.indexer.apply;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.writes.AppliedEpochs;
+import dev.shardlog.documents.writes.Effects;
+import dev.shardlog.documents.writes.Notes;
+import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.documents.writes.RejectionLog;
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.ShardDigest;
+import dev.shardlog.index.store.StoredSegment;
+import dev.shardlog.indexer.log.LogSource;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Invariants;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies one partition's writes to its store, on one worker, and shows them after each round. */
+public final class Applier {
+    private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+
+    /** For so many writes, a round installs another slice of a segment, so that merges keep up with any load. */
+    private static final int WRITES_PER_SLICE = 256;
+
+    /**
+     * A round ends once the documents that it has read and the outcomes that it holds are this large. Its own records are no
+     * measure of either, and gets wait for its end.
+     */
+    static final long ROUND_BYTES = 4 << 20;
+
+    /** Decoded records take several times the bytes of their slices, in no budget. One slice is kept whatever its size. */
+    private static final int MOST_KEPT_RECORDS = 8192;
+
+    /** Records for the shard at {@code slot} of the partition, to apply below {@code stopAt}. */
+    public record Work(int slot, LogSource.Slice slice, long stopAt) {}
+
+    /**
+     * @param full whether writes have to wait for a segment
+     * @param installing whether another round would install more
+     * @param installed whether this one has finished with a segment
+     */
+    public record Standing(
+            long[] searchable,
+            long pendingBytes,
+            long unfrozenBytes,
+            long changedBytes,
+            long changedRowBytes,
+            boolean full,
+            boolean installing,
+            boolean installed) {}
+
+    /**
+     * @param waiting whether some shard waits for the metadata
+     * @param proposal what to commit for those shards, if there is anything and the caller asked
+     * @param unreadable the slots whose slices could not be decoded
+     * @param lastFailure why the latest failed write failed; empty if none did
+     */
+    public record Progress(
+            long[] positions,
+            Standing standing,
+            boolean waiting,
+            Command.@Nullable Put proposal,
+            List<Integer> unreadable,
+            List<RecentOutcomes.Run> outcomes,
+            int failed,
+            String lastFailure) {}
+
+    /** @param records empty if there was no room to keep them */
+    private record Decoded(LogSource.Slice slice, List<LogRecord> records) {}
+
+    private final Partition partition;
+    private final IndexStore store;
+    private final Mappings mappings;
+    private final long[] positions;
+    private final List<Notes> notes;
+    private final List<AppliedEpochs> openedEpochs = new ArrayList<>();
+
+    /** By slot, the decoded slices in the middle of which a round has used up its bytes. */
+    private final Map<Integer, Decoded> unfinished = new HashMap<>();
+
+    private long readBeforeRound;
+    private long outcomeBytes;
+    private String lastFailure = "";
+    private boolean waiting;
+    private long mostPendingBytes = Long.MAX_VALUE;
+
+    /** Whether a change of the store has failed half way. A checkpoint of that would apply some writes twice. */
+    private boolean torn;
+
+    public Applier(Partition partition, IndexStore store, Mappings mappings) throws IOException {
+        this.partition = partition;
+        this.store = store;
+        this.mappings = mappings;
+        this.positions = store.positions().clone();
+        this.notes = IntStream.range(0, positions.length)
+                .mapToObj(
+                        slot -> new Notes(store.documents(), partition.shards().get(slot), positions[slot]))
+                .toList();
+        for (Notes each : notes) {
+            openedEpochs.add(each.epochs());
+        }
+    }
+
+    /** By slot, those of the writes that the store was opened with. Any thread may call. */
+    public List<AppliedEpochs> openedEpochs() {
+        return openedEpochs;
+    }
+
+    /** Runs a step that changes the store. If it fails, so does every later one. */
+    public <T> T whole(IOSupplier<T> step) throws IOException {
+        requireWhole();
+        torn = true;
+        T result = step.get();
+        torn = false;
+        return result;
+    }
+
+    private void requireWhole() throws IOException {
+        if (torn || store.isDown()) {
+            throw new IOException("the partition is closed, or a change of it has failed");
+        }
+    }
+
+    /** Applies as much as the mappings in {@code state} and the store's memory allow, and installs some documents. */
+    public Progress apply(ClusterState state, List<Work> works, boolean proposes) throws IOException {
+        return whole(() -> applyAndShow(state, works, proposes));
+    }
+
+    private Progress applyAndShow(ClusterState state, List<Work> works, boolean proposes) throws IOException {
+        Effects effects = new Effects(store.documents(), mappings, state);
+        int writes = 0;
+        waiting = false;
+        lastFailure = "";
+        List<RecentOutcomes.Run> runs = new ArrayList<>();
+        List<Integer> unreadable = new ArrayList<>();
+        int failed = 0;
+        readBeforeRound = store.readBytes();
+        outcomeBytes = 0;
+        // Costly shards go last, so that they hold up no others.
+        List<Work> ordered = works.stream()
+                .sorted(Comparator.comparing(work -> unfinished.containsKey(work.slot())))
+                .toList();
+        for (Work work : ordered) {
+            if (isOver()) {
+                break;
+            }
+            RecentOutcomes.Run run = new RecentOutcomes.Run(work.slot(), positions[work.slot()], new ArrayList<>());
+            Decoded known = unfinished.remove(work.slot());
+            List<LogRecord> records;
+            try {
+                records = known != null
+                                && !known.records().isEmpty()
+                                && known.slice().equals(work.slice())
+                        ? known.records()
+                        : work.slice().records().get();
+            } catch (Failure damaged) {
+                LOG.warn("reading shard {} again: {}", partition.shards().get(work.slot()), damaged.getMessage());
+                unreadable.add(work.slot());
+                continue;
+            }
+            failed += apply(effects.of(notes.get(work.slot())), work, records, proposes, run.outcomes());
+            if (isSpent() && positions[work.slot()] < work.slice().next()) {
+                boolean keeps = keptRecords() == 0 || keptRecords() + records.size() <= MOST_KEPT_RECORDS;
+                unfinished.put(work.slot(), new Decoded(work.slice(), keeps ? records : List.of()));
+            }
+            if (!run.outcomes().isEmpty()) {
+                notes.get(work.slot()).noteEpoch(work.slice().epoch(), run.from());
+                runs.add(run);
+                writes += run.outcomes().size();
+            }
+        }
+        Standing standing = show(1 + writes / WRITES_PER_SLICE);
+        return new Progress(
+                positions.clone(), standing, waiting, effects.proposal(), unreadable, runs, failed, lastFailure);
+    }
+
+    /** How many it holds between rounds. */
+    public int keptRecords() {
+        return unfinished.values().stream()
+                .mapToInt(kept -> kept.records().size())
+                .sum();
+    }
+
+    /** Has the next rounds stop at so much pending text, though the store has room for more. */
+    public Applier limitPending(long bytes) {
+        mostPendingBytes = bytes;
+        return this;
+    }
+
+    private boolean isSpent() {
+        return store.readBytes() - readBeforeRound + outcomeBytes >= ROUND_BYTES;
+    }
+
+    private boolean isOver() {
+        return isSpent() || store.isFull() || store.pendingBytes() >= mostPendingBytes;
+    }
+
+    private Standing show(int slices) throws IOException {
+        int before = store.installing();
+        for (int slice = 0; slice < slices && store.installSome(); slice++) {
+            // Each call is one slice.
+        }
+        store.publish(positions);
+        int left = store.installing();
+        return new Standing(
+                store.searchable(),
+                store.pendingBytes(),
+                store.unfrozenBytes(),
+                store.changedBytes(),
+                store.changedRowBytes(),
+                store.isFull(),
+                left > 0,
+                left < before);
+    }
+
+    /** Takes over the reference to a segment, which the next rounds install. */
+    public Done install(StoredSegment segment) throws IOException {
+        return whole(() -> {
+            store.install(segment);
+            store.publish(positions);
+            return Done.DONE;
+        });
+    }
+
+    private int apply(
+            Effects.ShardEffects effects, Work work, List<LogRecord> records, boolean proposes, List<Outcome> outcomes)
+            throws IOException {
+        int slot = work.slot();
+        int shard = partition.shards().get(slot);
+        int failed = 0;
+        for (int i = 0; i < records.size(); i++) {
+            LogRecord record = records.get(i);
+            if (record.position() < positions[slot]) {
+                continue;
+            }
+            if (record.position() >= work.stopAt() || isOver()) {
+                break;
+            }
+            Invariants.require(record.position() == positions[slot], "a shard is applied without gaps");
+            Outcome outcome = effects.apply(record);
+            if (outcome == null) {
+                waiting = true;
+                if (proposes) {
+                    effects.plan(records.subList(i, records.size()));
+                }
+                break;
+            }
+            // A write with conditions has a sender who hears of its failure, and a claim is not for indexers.
+            if (outcome.kind() != Outcome.Kind.ACCEPTED
+                    && record.write().conditions().length == 0
+                    && record.write().op() != Op.CLAIM) {
+                failed++;
+                lastFailure = "shard " + shard + ", position " + record.position() + ": " + outcome.reason();
+            }
+            outcomes.add(outcome);
+            outcomeBytes += outcome.detail().length;
+            positions[slot]++;
+        }
+        return failed;
+    }
+
+    /** Reads a document of a scope, if that is what its name stands for at the shard's present position. */
+    public IndexerMessages.Found get(ClusterState state, int slot, String scope, String id) throws IOException {
+        requireWhole();
+        return !scope.equals(notes.get(slot).scopeOf(Names.nameOf(scope)))
+                ? new IndexerMessages.Found(false, null, positions[slot])
+                : new IndexerMessages.Found(
+                        mappings.find(state, scope) != null, store.documents().find(scope, id), positions[slot]);
+    }
+
+    Outcome notedOutcome(int slot, long position) throws IOException {
+        requireWhole();
+        return notes.get(slot).outcomeAt(position);
+    }
+
+    /** A shard's rejections, without those that the log has left behind. */
+    public RejectionLog rejections(int slot, long head) throws IOException {
+        return whole(() -> {
+            RejectionLog log = notes.get(slot).rejections();
+            log.trim(head);
+            return log;
+        });
+    }
+
+    public long position(int slot) {
+        return positions[slot];
+    }
+
+    /** Captures all that has been applied. The result writes it as a checkpoint, on another worker. */
+    public Callable<IndexStore.Pin> capture() throws IOException {
+        return whole(() -> {
+            for (Notes each : notes) {
+                each.save();
+            }
+            return store.capture();
+        });
+    }
+
+    /** Captures a shard as it is now, for hashing on another worker. */
+    public ShardDigest capture(int slot) throws IOException {
+        requireWhole();
+        return store.digest(partition.shards().get(slot));
+    }
+}

@@ -1,0 +1,189 @@
+package dev.shardlog.indexer.apply;
+
+import dev.shardlog.indexer.log.LogSource;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps at most one slice of the log in hand for each shard of a partition, which bounds what reading can cost. A slice has
+ * whole blocks, so those that are larger than was asked for take turns.
+ */
+public final class Feeds {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(2);
+
+    private static final class Feed {
+        LogSource.@Nullable Slice slice;
+        MemoryQueue.@Nullable Grant room;
+
+        /** Whether it gave up a slice that it could not apply, and reads again once it can. */
+        boolean parked;
+
+        /** Whether the log has answered its latest read with records, even if they found no room. */
+        boolean answered;
+
+        long stopAt = Long.MAX_VALUE;
+        Loop.Timer holdEnd = () -> {};
+
+        void empty() {
+            slice = null;
+            if (room != null) {
+                room.release();
+                room = null;
+            }
+        }
+    }
+
+    private final Loop loop;
+    private final LogSource log;
+    private final List<Integer> shards;
+    private final int pageBytes;
+    private final MemoryQueue oversized;
+    private final Runnable onWork;
+    private final Consumer<Failure> onGone;
+    private final List<Feed> feeds;
+    private int firstSlot;
+    private boolean closed;
+
+    public Feeds(
+            Loop loop,
+            LogSource log,
+            List<Integer> shards,
+            long bufferBytes,
+            Runnable onWork,
+            Consumer<Failure> onGone) {
+        this.loop = loop;
+        this.log = log;
+        this.shards = shards;
+        this.pageBytes = Math.clamp(bufferBytes / shards.size(), 1 << 10, 2 << 20);
+        this.oversized = new MemoryQueue(loop, bufferBytes / 2);
+        this.onWork = onWork;
+        this.onGone = onGone;
+        this.feeds = shards.stream().map(shard -> new Feed()).toList();
+    }
+
+    /** Fills an empty slot. */
+    public void read(int slot, long from) {
+        if (closed) {
+            return;
+        }
+        Feed feed = feeds.get(slot);
+        feed.empty();
+        loop.when(
+                oversized.read(() -> ask(slot, from), this::excessOf),
+                held -> {
+                    feed.room = held.grant();
+                    if (held.value().next() > from) {
+                        feed.slice = held.value();
+                        onWork.run();
+                    } else {
+                        read(slot, from);
+                    }
+                },
+                failure -> {
+                    if (failure.kind() == Failure.Kind.GONE) {
+                        onGone.accept(failure);
+                    } else {
+                        loop.schedule(RETRY_PAUSE, () -> read(slot, from));
+                    }
+                });
+    }
+
+    private CompletableFuture<LogSource.Slice> ask(int slot, long from) {
+        Feed feed = feeds.get(slot);
+        feed.answered = false;
+        return log.read(shards.get(slot), from, pageBytes).thenApply(slice -> {
+            feed.answered = slice.next() > from;
+            return slice;
+        });
+    }
+
+    /** If the slice has to wait, the next round looks for one that stands in its way. */
+    private long excessOf(LogSource.Slice slice) {
+        long excess = slice.bytes() - pageBytes;
+        if (excess > 0) {
+            onWork.run();
+        }
+        return excess;
+    }
+
+    /** What can be applied, below {@code until} if that is given. Shards take turns to go first, in case memory runs out before the last. */
+    public List<Applier.Work> work(long[] applied, long @Nullable [] until) {
+        List<Applier.Work> works = new ArrayList<>();
+        firstSlot = (firstSlot + 1) % feeds.size();
+        for (int i = 0; i < feeds.size(); i++) {
+            int slot = (firstSlot + i) % feeds.size();
+            Feed feed = feeds.get(slot);
+            long stopAt = until == null ? feed.stopAt : Math.min(feed.stopAt, until[slot]);
+            if (applied[slot] >= stopAt) {
+                // It may be waiting for the very shard that waits for its room.
+                if (feed.room != null && feed.room.isWaitedFor()) {
+                    feed.empty();
+                    feed.parked = true;
+                }
+            } else if (feed.slice != null) {
+                works.add(new Applier.Work(slot, feed.slice, stopAt));
+            } else if (feed.parked) {
+                feed.parked = false;
+                read(slot, applied[slot]);
+            }
+        }
+        return works;
+    }
+
+    /** Whether it waits for the log, and not for its turn or for the replica. */
+    public boolean awaitsLog(int slot) {
+        return !feeds.get(slot).answered;
+    }
+
+    public long bytesInHand() {
+        return feeds.stream()
+                .mapToLong(feed -> feed.slice == null ? 0 : feed.slice.bytes())
+                .sum();
+    }
+
+    /** Replaces the slices that are used up or unreadable. */
+    public void advance(List<Applier.Work> works, Applier.Progress progress) {
+        for (Applier.Work work : works) {
+            long position = progress.positions()[work.slot()];
+            if (position >= work.slice().next() || progress.unreadable().contains(work.slot())) {
+                read(work.slot(), position);
+            }
+        }
+    }
+
+    /** Someone waits for the writes below these floors, which are known to be in the log. */
+    public void hurry(long[] applied, long[] floors) {
+        for (int slot = 0; slot < floors.length; slot++) {
+            if (applied[slot] < floors[slot]) {
+                log.hurry(shards.get(slot));
+            }
+        }
+    }
+
+    /** Keeps a shard from being applied past a position, for a short while at most. */
+    public void hold(int slot, long stopAt) {
+        Feed feed = feeds.get(slot);
+        feed.holdEnd.cancel();
+        feed.stopAt = stopAt;
+        if (stopAt != Long.MAX_VALUE) {
+            feed.holdEnd = loop.schedule(LONGEST_HOLD, () -> release(slot));
+        }
+        onWork.run();
+    }
+
+    public void release(int slot) {
+        hold(slot, Long.MAX_VALUE);
+    }
+
+    public void close() {
+        closed = true;
+    }
+}

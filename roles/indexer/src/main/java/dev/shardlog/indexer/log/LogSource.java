@@ -1,0 +1,75 @@
+package dev.shardlog.indexer.log;
+
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.reader.LogReader;
+import dev.shardlog.reader.Page;
+import dev.shardlog.reader.RelayedReader;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What an indexer needs of the log. */
+public interface LogSource {
+    /**
+     * The records from where a read began up to {@code next}, to be decoded off the loop.
+     *
+     * @param bytes how much of the stored log it keeps in memory
+     * @param epoch that in which the last of them was logged, or a later one; 0 if that is not known
+     */
+    record Slice(long next, Supplier<List<LogRecord>> records, long bytes, int epoch) {
+        public Slice(long next, Supplier<List<LogRecord>> records) {
+            this(next, records, 0, 0);
+        }
+
+        /** Earlier releases logged entries of any number of writes, and decoding multiplies the size of small ones. */
+        static Slice of(Page page) {
+            int count = (int) Math.min(page.next() - page.from(), Limits.REQUEST_WRITES);
+            return new Slice(page.from() + count, () -> page.records(count), page.bytes(), page.epoch());
+        }
+    }
+
+    /** Waits a while at the tail, and then gives an empty slice. Fails with {@code GONE} below the head. */
+    CompletableFuture<Slice> read(int shard, long from, int maxBytes);
+
+    /** Each is at or past every write acknowledged before the call. Shards with no confirmed writer are absent. */
+    CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards);
+
+    /** A hint that someone waits for a write that is already in the log. */
+    default void hurry(int shard) {}
+
+    /** What it has counted, for the node's report. */
+    default Map<String, Long> figures() {
+        return Map.of();
+    }
+
+    /** Reads as the indexer with this name, which shares the work with the other copies in its zone. */
+    static LogSource of(Loop loop, Network network, Metadata metadata, String name, LogReader reader) {
+        RelayedReader tail = new RelayedReader(loop, network, reader, new Relays(loop, metadata, name));
+        return new LogSource() {
+            @Override
+            public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
+                return tail.read(shard, from, maxBytes).thenApply(Slice::of);
+            }
+
+            @Override
+            public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
+                return reader.tails(shards);
+            }
+
+            @Override
+            public void hurry(int shard) {
+                tail.hurry(shard);
+            }
+
+            @Override
+            public Map<String, Long> figures() {
+                return Map.of("log_bytes_from_peers", tail.receivedBytes(), "log_bytes_to_peers", tail.servedBytes());
+            }
+        };
+    }
+}

@@ -1,0 +1,144 @@
+package dev.shardlog.indexer.log;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.documents.writes.AppliedEpochs;
+import dev.shardlog.log.Segment;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log as one replica reads it. If the log has lost writes that the replica has applied, their positions are given
+ * again, and the replica would skip the new writes there. Its reads then fail with {@code GONE}, so that it is rebuilt.
+ */
+public final class UnbrokenLog implements LogSource {
+    /** The link of a new epoch may be heard of after its first writes, so the one before is still checked. */
+    private static final int EPOCHS_KEPT = 2;
+
+    private final Loop loop;
+    private final LogSource log;
+    private final Metadata metadata;
+
+    /** By shard and epoch, the position up to which this replica has read that epoch's writes. */
+    private final Map<Integer, NavigableMap<Integer, Long>> reaches = new HashMap<>();
+
+    /** By shard, where the replica's files ended, if they name no epoch. Each is compared with a tail instead. */
+    private final Map<Integer, Long> unchecked = new TreeMap<>();
+
+    private final Map<Integer, Failure> overruns = new HashMap<>();
+    private boolean asking;
+
+    public UnbrokenLog(
+            Loop loop,
+            LogSource log,
+            Metadata metadata,
+            List<Integer> shards,
+            long[] opened,
+            List<AppliedEpochs> epochs) {
+        this.loop = loop;
+        this.log = log;
+        this.metadata = metadata;
+        for (int slot = 0; slot < opened.length; slot++) {
+            reaches.put(shards.get(slot), epochs.get(slot).reaches(opened[slot]));
+            if (opened[slot] > 0 && epochs.get(slot).last() == 0) {
+                unchecked.put(shards.get(slot), opened[slot]);
+            }
+        }
+    }
+
+    /** Whether files that end at these positions have a write that the log has lost. */
+    public static boolean hasLostAny(
+            ClusterState state, List<Integer> shards, long[] positions, List<AppliedEpochs> epochs) {
+        return IntStream.range(0, positions.length)
+                .anyMatch(slot -> epochs.get(slot).reaches(positions[slot]).entrySet().stream()
+                        .anyMatch(reach -> isGivenAgain(state, shards.get(slot), reach.getKey(), reach.getValue())));
+    }
+
+    private static boolean isGivenAgain(ClusterState state, int shard, int epoch, long next) {
+        Segment holder = state.shard(shard).chain().covering(next - 1);
+        return holder != null && holder.id().epoch() > epoch;
+    }
+
+    @Override
+    public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
+        checkOpeningPositions();
+        Failure known = overrunOf(shard);
+        if (known != null) {
+            // A read at the tail would wait, and gets would be answered meanwhile.
+            return loop.sleep(Duration.ZERO).thenCompose(later -> failedFuture(known));
+        }
+        return log.read(shard, from, maxBytes).thenApply(slice -> {
+            Failure overrun = overrunOf(shard);
+            if (overrun != null) {
+                throw overrun;
+            }
+            NavigableMap<Integer, Long> reach = reachOf(shard);
+            if (slice.epoch() > 0) {
+                reach.put(slice.epoch(), slice.next());
+            }
+            if (reach.size() > EPOCHS_KEPT) {
+                reach.pollFirstEntry();
+            }
+            return slice;
+        });
+    }
+
+    private NavigableMap<Integer, Long> reachOf(int shard) {
+        return requireNonNull(reaches.get(shard));
+    }
+
+    private @Nullable Failure overrunOf(int shard) {
+        reachOf(shard).forEach((epoch, next) -> {
+            if (isGivenAgain(metadata.state(), shard, epoch, next)) {
+                noteOverrun(shard, next);
+            }
+        });
+        return overruns.get(shard);
+    }
+
+    private void checkOpeningPositions() {
+        if (!asking && !unchecked.isEmpty()) {
+            asking = true;
+            loop.after(
+                    log.tails(List.copyOf(unchecked.keySet()))
+                            .thenAccept(tails -> tails.forEach((shard, tail) -> {
+                                Long opened = unchecked.remove(shard);
+                                if (opened != null && opened > tail) {
+                                    noteOverrun(shard, opened);
+                                }
+                            })),
+                    () -> asking = false);
+        }
+    }
+
+    private void noteOverrun(int shard, long next) {
+        overruns.put(
+                shard,
+                new Failure(
+                        Failure.Kind.GONE,
+                        "the log of shard " + shard + " has lost the write at position " + (next - 1)
+                                + ", which this replica has read"));
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
+        return log.tails(shards);
+    }
+
+    @Override
+    public void hurry(int shard) {
+        log.hurry(shard);
+    }
+}

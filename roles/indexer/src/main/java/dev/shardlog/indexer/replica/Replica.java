@@ -1,0 +1,496 @@
+package dev.shardlog.indexer.replica;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.StoredSegment;
+import dev.shardlog.indexer.apply.Applier;
+import dev.shardlog.indexer.apply.DetailRoom;
+import dev.shardlog.indexer.apply.Feeds;
+import dev.shardlog.indexer.apply.RecentOutcomes;
+import dev.shardlog.indexer.apply.Waiters;
+import dev.shardlog.indexer.apply.WantedOutcomes;
+import dev.shardlog.indexer.log.Lag;
+import dev.shardlog.indexer.log.UnbrokenLog;
+import dev.shardlog.indexer.resources.IndexerContext;
+import dev.shardlog.indexer.resources.IndexerMemory;
+import dev.shardlog.indexer.segments.Duties;
+import dev.shardlog.indexer.segments.Indexing;
+import dev.shardlog.indexer.segments.LocalCopy;
+import dev.shardlog.indexer.segments.Positions;
+import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.model.SourceFilter;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Printable;
+import dev.shardlog.runtime.Trigger;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * An open copy of one partition. Applying has a worker of its own, so a get never waits for a segment. For each shard, neither
+ * {@code committed} nor {@code searchable} is past {@code applied}.
+ */
+public final class Replica implements LocalCopy {
+    private static final Duration MAPPING_RETRY = Duration.ofMillis(20);
+    private static final int MAX_QUEUED_GETS = 4096;
+
+    /** The workers of a partition, which outlive its replicas. */
+    public record Workers(Worker apply, Worker index, SegmentJobs.Workers jobs) {}
+
+    /** Hears, once, that the replica is of no more use, and whether its files are too old to open again. */
+    public interface Ending {
+        void ended(String reason, boolean tooOld);
+    }
+
+    private final IndexerContext around;
+    private final Loop loop;
+    private final Partition partition;
+    private final Workers workers;
+    private final IndexStore store;
+    private final FileGuard guard;
+    private final IndexerMemory.Part memory;
+    private final SegmentJobs jobs;
+    private final Applier applier;
+    private final Ending ending;
+    private final Feeds feeds;
+    private final Waiters waiters;
+    private final Lag lag;
+    private final RecentOutcomes outcomes;
+    private final RejectionReader rejections;
+    private final Trigger applySoon;
+    private final Indexing indexing;
+    private final long bufferBytes;
+    private Duties duties;
+    private long pendingBytes;
+    private long[] applied;
+    private long[] searchable;
+    private long[] committed;
+    private long failedWrites;
+    private int queuedGets;
+    private boolean applying;
+    private boolean extendingMapping;
+    private boolean full;
+
+    /** Whether the last round found no room in the pool, where others may make some. */
+    private boolean shortOfHeap;
+
+    /** Whether the store has work for a round that has no writes. The first finds out. */
+    private boolean installing = true;
+
+    private boolean closed;
+
+    public Replica(
+            IndexerContext around,
+            Partition partition,
+            Workers workers,
+            IndexStore store,
+            Applier applier,
+            long bufferBytes,
+            Ending ending) {
+        this.around = around;
+        this.loop = around.loop();
+        this.partition = partition;
+        this.workers = workers;
+        this.store = store;
+        this.applier = applier;
+        this.ending = ending;
+        this.guard = new FileGuard(store, trouble -> around.loop().execute(() -> end(trouble.toString(), false)));
+        this.applied = store.positions();
+        this.searchable = store.searchable();
+        this.committed = applied;
+        this.bufferBytes = bufferBytes;
+        this.duties = new Duties(false, false, false, false, 0, 1, applied);
+        this.waiters = new Waiters(loop, around.name());
+        this.outcomes = new RecentOutcomes(loop, applied.length, bufferBytes / 2, around.sources());
+        this.lag = new Lag(loop, around.log(), partition.shards());
+        this.rejections = new RejectionReader(around, partition, this, applier);
+        this.applySoon = new Trigger(loop, Duration.ZERO, this::apply);
+        this.memory = around.memory().partOf(store, bufferBytes);
+        this.jobs = new SegmentJobs(around, this, applier, workers.jobs(), memory, bufferBytes);
+        this.feeds = new Feeds(
+                loop,
+                new UnbrokenLog(
+                        loop, around.log(), around.metadata(), partition.shards(), applied, applier.openedEpochs()),
+                partition.shards(),
+                bufferBytes / 2,
+                applySoon::request,
+                gone -> end(gone.getMessage(), true));
+        this.indexing = new Indexing(around.exchange(), this, around.tuning().refreshPeriod());
+        for (int slot = 0; slot < applied.length; slot++) {
+            feeds.read(slot, applied[slot]);
+        }
+        applySoon.request();
+    }
+
+    public void tick() {
+        lag.watch(applied, feeds::awaitsLog, this::takesWrites);
+        lag.update(searchable);
+        waiters.check(closed);
+        jobs.planMerges();
+        if (shortOfHeap) {
+            applySoon.request();
+        }
+        if (!closed && store.hasUnusedFiles()) {
+            loop.detach(run(workers.index(), done(store::deleteUnusedFiles)));
+        }
+    }
+
+    private boolean takesWrites(int shard) {
+        ClusterState state = around.metadata().state();
+        Member owner = state.ownerOf(shard);
+        return owner != null && owner.up() && state.shard(shard).isOpen();
+    }
+
+    private void apply() {
+        if (closed || applying) {
+            return;
+        }
+        shortOfHeap = memory.isFull();
+        List<Applier.Work> works =
+                full || shortOfHeap ? List.of() : feeds.work(applied, isFull() ? duties.reach() : null);
+        if (works.isEmpty() && !installing) {
+            return;
+        }
+        installing = false;
+        applying = true;
+        ClusterState state = around.metadata().state();
+        boolean proposes = !extendingMapping;
+        long mostPending = Math.min(isFull() ? Long.MAX_VALUE : mostPendingBytes(), memory.mostPendingBytes());
+        step(workers.apply(), () -> applier.limitPending(mostPending).apply(state, works, proposes), progress -> {
+            applying = false;
+            boolean moved = !Arrays.equals(applied, progress.positions());
+            applied = progress.positions();
+            Applier.Standing standing = progress.standing();
+            searchable = standing.searchable();
+            full = standing.full();
+            pendingBytes = standing.pendingBytes();
+            installing |= standing.installing();
+            noteFailures(progress);
+            outcomes.add(progress.outcomes());
+            memory.update(standing, feeds.bytesInHand() + outcomes.bytes());
+            feeds.advance(works, progress);
+            waiters.check(false);
+            if (standing.installed()) {
+                lag.update(searchable);
+            }
+            indexing.update();
+            jobs.update(standing);
+            if (progress.proposal() != null) {
+                extendMapping(progress.proposal());
+            }
+            // Shards that wait for a mapping are tried again when it is settled, or when others have work.
+            if (moved || installing || !progress.waiting() || !extendingMapping) {
+                applySoon.request();
+            }
+        });
+    }
+
+    private void noteFailures(Applier.Progress progress) {
+        long before = failedWrites;
+        failedWrites += progress.failed();
+        // At each doubling of the count, so that a bad feed cannot flood the log.
+        if (Long.highestOneBit(failedWrites) > Long.highestOneBit(before)) {
+            around.rejected()
+                    .warn(
+                            "{} writes could not be applied; the latest is at {}",
+                            failedWrites,
+                            Printable.line(progress.lastFailure()));
+        }
+    }
+
+    /** Proposes the fields. Whether this proposal or a rival's wins, the next round finds them decided. */
+    private void extendMapping(Command.Put proposal) {
+        extendingMapping = true;
+        Runnable resume = () -> {
+            extendingMapping = false;
+            applySoon.request();
+        };
+        loop.when(
+                around.metadata().commit(proposal),
+                done -> resume.run(),
+                failure -> loop.schedule(MAPPING_RETRY, resume));
+    }
+
+    /** Takes over the reference to a segment of this copy's own, and goes on once the store has it. */
+    void built(StoredSegment segment, boolean inverted, Runnable then) {
+        loop.when(
+                indexing.install(segment, inverted), queued -> then.run(), failure -> end(failure.getMessage(), false));
+    }
+
+    @Override
+    public CompletableFuture<Done> install(StoredSegment segment) {
+        return run(workers.apply(), () -> applier.install(segment)).thenApply(queued -> {
+            installing = true;
+            applySoon.request();
+            return queued;
+        });
+    }
+
+    @Override
+    public void assign(Duties next) {
+        boolean wasFull = isFull();
+        duties = next;
+        jobs.assign(next);
+        if (wasFull && (!isFull() || !Positions.reach(applied, next.reach()))) {
+            applySoon.request();
+        }
+    }
+
+    @Override
+    public boolean isFull() {
+        return full || shortOfHeap || pendingBytes >= mostPendingBytes();
+    }
+
+    private long mostPendingBytes() {
+        return (long) (duties.buffers() * bufferBytes);
+    }
+
+    @Override
+    public boolean isCramped() {
+        return around.fields().isCramped();
+    }
+
+    @Override
+    public boolean expectFields(int fields) {
+        return around.fields().expect(fields);
+    }
+
+    @Override
+    public void endExpecting(int fields) {
+        around.fields().endExpecting(fields);
+    }
+
+    @Override
+    public boolean hasCaughtUp() {
+        return lag.hasCaughtUp();
+    }
+
+    @Override
+    public boolean isBehind() {
+        return lag.isSlow();
+    }
+
+    @Override
+    public Partition partition() {
+        return partition;
+    }
+
+    @Override
+    public long[] applied() {
+        return applied;
+    }
+
+    /** What fills the memory that it has long waited for; empty if it has not. */
+    public String lackOfMemory() {
+        List<String> aside =
+                store.setAside().stream().map(Names::nameOf).sorted().toList();
+        if (!aside.isEmpty()) {
+            return "the indexes have too many fields for this heap, so [" + aside.getFirst() + "]"
+                    + (aside.size() > 1 ? " and " + (aside.size() - 1) + " more" : "") + " cannot be searched here";
+        }
+        return memory.hasWaitedLong() ? "other partitions and requests fill the heap" : "";
+    }
+
+    public CompletableFuture<IndexerMessages.Found> get(IndexerMessages.GetDocument get) {
+        if (queuedGets >= MAX_QUEUED_GETS) {
+            throw new Failure(Failure.Kind.OVERLOADED, "too many gets are queued");
+        }
+        int slot = slotOf(get.shard());
+        if (applied[slot] < get.tail()) {
+            around.log().hurry(get.shard());
+        }
+        queuedGets++;
+        return waiters.until(() -> applied[slot] >= get.tail())
+                .thenCompose(reached ->
+                        run(workers.apply(), () -> applier.get(around.metadata().state(), slot, get.index(), get.id())))
+                .whenComplete((found, error) -> queuedGets--);
+    }
+
+    /** The outcomes at these positions of this partition's shards, once they have been applied. */
+    public CompletableFuture<List<Outcome>> outcomes(
+            int[] shards, long[] positions, List<SourceFilter> filters, DetailRoom room) {
+        int[] slots = Arrays.stream(shards).map(this::slotOf).toArray();
+        WantedOutcomes wanted = new WantedOutcomes(slots, positions, filters, room, applied.length);
+        feeds.hurry(applied, wanted.floors);
+        CompletableFuture<List<Outcome>> result = new CompletableFuture<>();
+        collect(wanted, result);
+        return result;
+    }
+
+    /** In steps, so that writes and gets go on meanwhile. */
+    private void collect(WantedOutcomes wanted, CompletableFuture<List<Outcome>> result) {
+        if (wanted.isWhole()) {
+            result.complete(wanted.all());
+            return;
+        }
+        CompletableFuture<?> step = wanted.hasUnfiltered()
+                ? wanted.filterSome()
+                : wanted.hasUnfinished()
+                        ? run(workers.apply(), () -> wanted.finishSome(applier))
+                        : waiters.until(() -> wanted.isDue(applied)).thenRun(() -> wanted.take(applied, outcomes));
+        loop.when(step, done -> collect(wanted, result), result::completeExceptionally);
+    }
+
+    /** Runs a task on the apply worker, once every write below these positions has been applied. */
+    <T> CompletableFuture<T> onceApplied(long[] floors, Callable<T> task) {
+        feeds.hurry(applied, floors);
+        return waiters.until(() -> Positions.reach(applied, floors)).thenCompose(reached -> run(workers.apply(), task));
+    }
+
+    public RejectionReader rejections() {
+        return rejections;
+    }
+
+    /** Completes once searches reflect every write below these positions. */
+    public CompletableFuture<Done> awaitSearchable(long[] floors) {
+        indexing.hurry(floors);
+        return waiters.until(() -> Positions.reach(searchable, floors));
+    }
+
+    public CompletableFuture<Long> hold(int shard) {
+        int slot = slotOf(shard);
+        feeds.hold(slot, applied[slot]);
+        return run(workers.apply(), () -> applier.position(slot));
+    }
+
+    public CompletableFuture<IndexerMessages.Digest> digest(int shard, long position) {
+        int slot = slotOf(shard);
+        feeds.hold(slot, position);
+        return waiters.until(() -> applied[slot] >= position)
+                .thenCompose(reached -> run(workers.apply(), () -> {
+                    if (applier.position(slot) != position) {
+                        throw Failure.retryable(around.name() + " is past position " + position);
+                    }
+                    return applier.capture(slot);
+                }))
+                .whenComplete((captured, error) -> feeds.release(slot))
+                .thenCompose(captured -> run(around.chores(), captured::compute));
+    }
+
+    /** Makes what has been applied the state that a restart begins from. */
+    public CompletableFuture<long[]> commit() {
+        return pin().thenApply(pin -> {
+            unpin(pin);
+            return pin.positions();
+        });
+    }
+
+    @Override
+    public CompletableFuture<IndexStore.Pin> pin() {
+        return run(workers.apply(), () -> applier.capture())
+                .thenCompose(captured -> run(workers.index(), captured))
+                .thenApply(pin -> {
+                    committed = pin.positions();
+                    return pin;
+                });
+    }
+
+    @Override
+    public void unpin(IndexStore.Pin pin) {
+        loop.detach(run(workers.index(), done(() -> store.unpin(pin))));
+    }
+
+    @Override
+    public IndexStore store() {
+        return store;
+    }
+
+    public Lag lag() {
+        return lag;
+    }
+
+    @Override
+    public long[] searchable() {
+        return searchable;
+    }
+
+    public long[] committed() {
+        return committed;
+    }
+
+    public long failedWrites() {
+        return failedWrites;
+    }
+
+    /** Completes when nothing uses the folder any more. */
+    public CompletableFuture<Done> close() {
+        closed = true;
+        indexing.close();
+        jobs.close();
+        memory.close();
+        feeds.close();
+        waiters.check(true);
+        return workers.apply()
+                .run(done(store::close))
+                .thenCompose(down -> Futures.all(Stream.of(
+                                List.of(workers.index()),
+                                workers.jobs().refresh(),
+                                workers.jobs().merge())
+                        .flatMap(List::stream)
+                        .map(worker -> worker.run(() -> Done.DONE))
+                        .toList()))
+                .thenCompose(idle -> around.exchange().drained())
+                .thenApply(idle -> Done.DONE);
+    }
+
+    private void end(String reason, boolean tooOld) {
+        if (!closed) {
+            ending.ended(reason, tooOld);
+        }
+    }
+
+    private int slotOf(int shard) {
+        return Collections.binarySearch(partition.shards(), shard);
+    }
+
+    <T> void onApplyWorker(Callable<T> task, Consumer<T> next) {
+        step(workers.apply(), task, next);
+    }
+
+    /** A step of the pipeline, which cannot go on if it fails. */
+    <T> void step(Worker worker, Callable<T> task, Consumer<T> next) {
+        loop.when(
+                run(worker, task),
+                value -> {
+                    if (!closed) {
+                        next.accept(value);
+                    }
+                },
+                failure -> end(failure.getMessage(), false));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> run(Worker worker, Callable<T> task) {
+        return FileGuard.run(worker, List.of(guard), task);
+    }
+
+    public FileGuard guard() {
+        return guard;
+    }
+
+    private interface Action {
+        void run() throws IOException;
+    }
+
+    private static Callable<Done> done(Action action) {
+        return () -> {
+            action.run();
+            return Done.DONE;
+        };
+    }
+}

@@ -1,0 +1,326 @@
+package dev.shardlog.indexer.replica;
+
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.SegmentJob;
+import dev.shardlog.index.store.Width;
+import dev.shardlog.indexer.apply.Applier;
+import dev.shardlog.indexer.resources.FieldMemory;
+import dev.shardlog.indexer.resources.IndexerContext;
+import dev.shardlog.indexer.resources.IndexerMemory;
+import dev.shardlog.indexer.resources.Refresh;
+import dev.shardlog.indexer.segments.Duties;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Builds a replica's segments, and has the apply worker install them. A <b>refresh</b> indexes the pending documents, on as many
+ * workers as they need. Merges run beside it. It lives on the loop.
+ */
+public final class SegmentJobs {
+    private static final Duration ROOM_RETRY = Duration.ofMillis(200);
+
+    /** For so many tries, merges may make room for a refresh, which keeps all the partition's indexes waiting. */
+    private static final int PATIENT_REFUSALS = 15;
+
+    /** How often to look for room for the documents that are set aside. */
+    private static final Duration ASIDE_RETRY = Duration.ofSeconds(1);
+
+    private static final Duration COMPACTION_PERIOD = Duration.ofSeconds(3);
+
+    /** About a quarter of a second's work. */
+    private static final long BYTES_PER_WORKER = 2 << 20;
+
+    /** What so much usual text counts as. With less room, fewer workers work, and segments stay large. */
+    private static final long HEAP_PER_WORKER = 24 * BYTES_PER_WORKER;
+
+    /** A job with more fields has the node to itself. */
+    private static final long WIDE_FIELDS = 8_000;
+
+    /** The workers of a partition's jobs, which outlive its replicas. A thread starts only when its worker is first used. */
+    public record Workers(List<Worker> refresh, List<Worker> merge) {
+        private static final int REFRESH = 6;
+        private static final int MERGE = 4;
+
+        public static Workers of(Loop loop, int partition) {
+            return new Workers(
+                    workers(loop, "invert-" + partition, REFRESH), workers(loop, "merge-" + partition, MERGE));
+        }
+
+        private static List<Worker> workers(Loop loop, String name, int count) {
+            return IntStream.range(0, count)
+                    .mapToObj(n -> loop.worker(name + "-" + n))
+                    .toList();
+        }
+    }
+
+    private enum Compacting {
+        NONE,
+        WORTHWHILE,
+        ANY
+    }
+
+    private record Due(SegmentJob job, boolean inverts) {}
+
+    private final IndexerContext around;
+    private final Replica replica;
+    private final IndexStore store;
+    private final Applier applier;
+    private final Workers workers;
+    private final Deque<Worker> idleMergeWorkers;
+    private final FieldMemory.Share fields;
+    private final IndexerMemory.Part memory;
+    private final Trigger refreshSoon;
+    private final long bufferBytes;
+    private long unfrozenBytes;
+    private long triedAsideNs;
+    private long compactedNs;
+    private int building;
+    private boolean refreshing;
+    private boolean bringingBack;
+    private boolean inverts;
+    private boolean tidies;
+    private boolean relieves;
+    private long mergeBytes;
+    private boolean due;
+    private boolean awaited;
+    private boolean planning;
+    private boolean closed;
+
+    SegmentJobs(
+            IndexerContext around,
+            Replica replica,
+            Applier applier,
+            Workers workers,
+            IndexerMemory.Part memory,
+            long bufferBytes) {
+        this.around = around;
+        this.replica = replica;
+        this.store = replica.store();
+        this.applier = applier;
+        this.workers = workers;
+        this.idleMergeWorkers = new ArrayDeque<>(workers.merge());
+        this.fields = around.fields().shareOf(store);
+        this.memory = memory;
+        this.triedAsideNs = around.loop().nowNs() - ASIDE_RETRY.toNanos();
+        this.compactedNs = triedAsideNs;
+        this.bufferBytes = bufferBytes;
+        this.refreshSoon = new Trigger(around.loop(), around.tuning().refreshPeriod(), () -> {
+            due = true;
+            refresh();
+        });
+    }
+
+    /** Hears how the store stands after a round of applying. */
+    void update(Applier.Standing standing) {
+        unfrozenBytes = standing.unfrozenBytes();
+        if (unfrozenBytes > 0) {
+            refreshSoon.request();
+        }
+        refresh();
+        if (standing.installed()) {
+            planMerges();
+        }
+    }
+
+    void assign(Duties duties) {
+        inverts = duties.inverts();
+        tidies = duties.tidies();
+        mergeBytes = duties.mergeBytes();
+        relieves = duties.relieves();
+        awaited = duties.hurries();
+        refresh();
+    }
+
+    private void refresh() {
+        if (closed
+                || !(inverts || (tidies && due))
+                || refreshing
+                || unfrozenBytes == 0
+                || !(due || awaited || unfrozenBytes >= Math.min(bufferBytes, memory.mostPendingBytes()) / 2)) {
+            return;
+        }
+        refreshing = true;
+        boolean all = inverts;
+        replica.onApplyWorker(() -> applier.whole(all ? this::freeze : this::freezeOldest), frozen -> {
+            due = frozen.more();
+            unfrozenBytes = due || !all ? unfrozenBytes : 0;
+            if (frozen.jobs().isEmpty()) {
+                around.loop().schedule(due ? ROOM_RETRY : Duration.ZERO, this::endRefresh);
+            } else {
+                start(frozen);
+            }
+        });
+    }
+
+    /** On the apply worker. */
+    private Refresh freeze() {
+        long bytes = store.unfrozenBytes();
+        int count = Math.clamp(
+                Math.ceilDiv(bytes, BYTES_PER_WORKER), 1, workers.refresh().size());
+        List<SegmentJob> jobs = new ArrayList<>();
+        long width = 0;
+        long room = store.batchBytes();
+        long share = Math.max(room / count, Math.min(room, HEAP_PER_WORKER));
+        while (jobs.size() < count && width < WIDE_FIELDS && room > 0) {
+            SegmentJob job = store.freeze(Math.ceilDiv(bytes, count), Math.min(room, share));
+            if (job == null) {
+                break;
+            }
+            jobs.add(job);
+            width += job.fields();
+            room -= job.heapBytes();
+        }
+        return new Refresh(jobs, store.unfrozenBytes() > 0);
+    }
+
+    /** On the apply worker. */
+    private Refresh freezeOldest() {
+        return new Refresh(Stream.ofNullable(store.freeze(0)).toList(), false);
+    }
+
+    /** Indexes documents that are set aside, if some fit now. It takes turns with refreshes. */
+    private void bringBack() {
+        if (closed
+                || refreshing
+                || store.setAside().isEmpty()
+                || !(bringingBack || around.loop().hasElapsed(triedAsideNs, ASIDE_RETRY))) {
+            return;
+        }
+        refreshing = true;
+        triedAsideNs = around.loop().nowNs();
+        boolean going = bringingBack;
+        Width room = around.fields().room(false);
+        replica.onApplyWorker(() -> applier.whole(() -> dueBack(room, going)), found -> {
+            bringingBack = found.more();
+            if (found.jobs().isEmpty()) {
+                refreshing = false;
+                refresh();
+            } else {
+                start(found);
+            }
+        });
+    }
+
+    /** On the apply worker. There is no job while the last one's segment is being installed. */
+    private Refresh dueBack(Width room, boolean going) throws IOException {
+        SegmentJob job = store.bringBack(room);
+        return new Refresh(Stream.ofNullable(job).toList(), job != null || (going && store.installing() > 0));
+    }
+
+    private void start(Refresh refresh) {
+        if (closed) {
+            return;
+        }
+        boolean patient =
+                fields.refusals() < PATIENT_REFUSALS && !around.fields().isSettled();
+        Refresh narrowed = refresh.narrowed(around.fields(), store.setAside(), patient);
+        if (fields.reserve(narrowed)) {
+            memory.awaitTurn(narrowed.jobs(), () -> build(narrowed));
+        } else {
+            around.loop().schedule(ROOM_RETRY, () -> start(refresh));
+        }
+    }
+
+    private void build(Refresh refresh) {
+        building = refresh.jobs().size();
+        for (int i = 0; i < refresh.jobs().size(); i++) {
+            invert(refresh.jobs().get(i), workers.refresh().get(i), () -> {
+                if (--building == 0) {
+                    fields.release();
+                    memory.endBatch();
+                    endRefresh();
+                }
+            });
+        }
+    }
+
+    private void endRefresh() {
+        refreshing = false;
+        bringBack();
+        refresh();
+    }
+
+    /** Starts what is due. Call after a segment has been installed, and now and then. */
+    void planMerges() {
+        bringBack();
+        if (closed || planning || idleMergeWorkers.isEmpty()) {
+            return;
+        }
+        planning = true;
+        int most = idleMergeWorkers.size();
+        Compacting compacting = compacting();
+        long largest = mergeBytes;
+        boolean early = relieves;
+        replica.onApplyWorker(() -> applier.whole(() -> dueMerges(most, compacting, largest, early)), jobs -> {
+            planning = false;
+            for (Due next : jobs) {
+                merge(next, idleMergeWorkers.pop());
+            }
+        });
+    }
+
+    private void merge(Due due, Worker worker) {
+        if (closed) {
+            return;
+        }
+        SegmentJob job = due.job();
+        if (!fields.beginMerge(job)) {
+            around.loop().schedule(ROOM_RETRY, () -> merge(due, worker));
+            return;
+        }
+        Runnable uncount = memory.during(job);
+        replica.step(job.fields() > WIDE_FIELDS ? around.wideMerges() : worker, job.build()::get, segment -> {
+            // From here on it counts as a segment.
+            fields.endMerge(job);
+            uncount.run();
+            replica.built(segment, due.inverts(), () -> idleMergeWorkers.push(worker));
+        });
+    }
+
+    /** Looking for a compaction reads every field, so unless a batch waits, it is done only now and then. */
+    private Compacting compacting() {
+        FieldMemory all = around.fields();
+        if (all.isShort()) {
+            return Compacting.ANY;
+        }
+        if (!around.loop().hasElapsed(compactedNs, COMPACTION_PERIOD)) {
+            return Compacting.NONE;
+        }
+        compactedNs = around.loop().nowNs();
+        return all.hasSetAside() ? Compacting.ANY : all.isLarge() ? Compacting.WORTHWHILE : Compacting.NONE;
+    }
+
+    /** On the apply worker. A copy always does what its memory or its disk cannot wait for. */
+    private List<Due> dueMerges(int most, Compacting compacting, long largest, boolean early) throws IOException {
+        List<Due> jobs = new ArrayList<>();
+        while (jobs.size() < most) {
+            SegmentJob job = compacting == Compacting.NONE ? null : store.nextCompaction(compacting == Compacting.ANY);
+            job = job == null ? store.nextMerge(largest) : job;
+            boolean inverting = job == null && (early || store.isOverdueForRelief());
+            job = inverting ? store.nextRelief() : job;
+            if (job == null) {
+                break;
+            }
+            jobs.add(new Due(job, inverting));
+        }
+        return jobs;
+    }
+
+    private void invert(SegmentJob job, Worker worker, Runnable then) {
+        replica.step(worker, job.build()::get, segment -> replica.built(segment, true, then));
+    }
+
+    void close() {
+        closed = true;
+        fields.close();
+    }
+}

@@ -1,0 +1,278 @@
+package dev.shardlog.indexer.resources;
+
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.SegmentJob;
+import dev.shardlog.index.store.StoreOptions;
+import dev.shardlog.index.store.Width;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+
+/**
+ * The heap that a node's Lucene fields may take, which grows with fields times segments and not with documents. Every way to more of
+ * them asks first: a batch, a merge, a peer's segment, and the files that are opened. While a batch does not fit, every replica
+ * {@linkplain IndexStore#nextCompaction compacts}. If that is not enough, its widest indexes are {@linkplain IndexStore#setAside set aside}
+ * until there is room. It lives on the loop.
+ */
+public final class FieldMemory {
+    public static final String NO_ROOM = "it waits for memory: the indexes have too many fields for this heap";
+
+    /** Measured with references of 8 bytes, as the indexer's collector has them. */
+    private static final long BYTES_IN_SEGMENT = 1_500;
+
+    private static final long BYTES_WHILE_WRITTEN = 3_000;
+
+    /** A batch first becomes a segment in memory, and is written from that. */
+    private static final long BYTES_IN_BATCH = 5_000;
+
+    /** A batch that takes of the spare room leaves so many times as much, so a narrower one fits after it. */
+    private static final long NARROWER = 8;
+
+    /** A value of the metadata, such as a field of a mapping, as it is stored and as it is decoded. */
+    private static final long BYTES_IN_METADATA = 400;
+
+    /** The heap that no budget has is enough for so many. */
+    private static final int FREE_IN_METADATA = 10_000;
+
+    /** So wide a batch fits any heap that an indexer starts with. */
+    private static final long LEAST_WIDTH = 8_000;
+
+    private final long mergeBytes;
+    private final long segmentBytes;
+    private final List<Share> shares = new CopyOnWriteArrayList<>();
+
+    /** Those of the stores that are being opened, and of the segments that are being transferred. */
+    private final AtomicLong comingFields = new AtomicLong();
+
+    private volatile long mappingBytes;
+
+    /** Some is kept for a merge, since only a merge makes room. */
+    public FieldMemory(long bytes) {
+        this.mergeBytes = bytes * 3 / 10;
+        this.segmentBytes = bytes - mergeBytes;
+    }
+
+    /** Mappings take of the room that is free. They never get what is kept for narrow indexes and for merges. */
+    public void noteMetadata(int values) {
+        long wanted = Math.clamp(BYTES_IN_METADATA * (values - FREE_IN_METADATA), 0, segmentBytes / 2);
+        synchronized (comingFields) {
+            mappingBytes = Math.min(wanted, mappingBytes + Math.max(0, segmentBytes - takenBytes()));
+        }
+    }
+
+    /** Merges take turns, so one may have all of this. */
+    public long mostFieldsInMerge() {
+        return mergeBytes / BYTES_WHILE_WRITTEN;
+    }
+
+    static long bytesOfBatch(long fields) {
+        return fields * BYTES_IN_BATCH;
+    }
+
+    /** A job that has more is a compaction, which writes each field only once, or a relief, which then runs alone. */
+    long bytesOfMerge(SegmentJob job) {
+        return Math.min(
+                mergeBytes, job.fields() * (job.fieldsByIndex().isEmpty() ? BYTES_WHILE_WRITTEN : BYTES_IN_BATCH));
+    }
+
+    private long sum(ToLongFunction<Share> ofOne) {
+        return shares.stream().mapToLong(ofOne).sum();
+    }
+
+    /** Whether or not the segments are searched. */
+    private long bytesInSegments() {
+        return (sum(share -> share.store.openFields()) + comingFields.get()) * BYTES_IN_SEGMENT;
+    }
+
+    /** All but what is being written. */
+    long heldBytes() {
+        return bytesInSegments() + mappingBytes;
+    }
+
+    /** What only a merge or a deletion frees. */
+    private long lastingBytes() {
+        return sum(share -> share.store.installedFields()) * BYTES_IN_SEGMENT + mappingBytes;
+    }
+
+    /** All but the room that is kept for merges. */
+    private long takenBytes() {
+        return heldBytes()
+                + sum(share -> share.reservedBytes)
+                + Math.max(0, sum(share -> share.mergingBytes) - mergeBytes);
+    }
+
+    /** Each segment's are counted apart. */
+    public long fieldsInSegments() {
+        return sum(share -> share.store.fieldsInSegments());
+    }
+
+    /** Whether some batch waits, or segments take more than batches and a merge's result could. */
+    public boolean isShort() {
+        return shares.stream().anyMatch(share -> share.refusals > 0) || heldBytes() > segmentBytes + mergeBytes / 2;
+    }
+
+    /** Whether it has to choose its own segments, since a peer's may not fit. */
+    public boolean isCramped() {
+        return isShort() || hasSetAside() || lastingBytes() > segmentBytes - segmentBytes / 16;
+    }
+
+    public long freeFields() {
+        return Math.max(0, segmentBytes - lastingBytes()) / BYTES_IN_SEGMENT;
+    }
+
+    /** Whether they take enough to squeeze the heap's other users. */
+    public boolean isLarge() {
+        return heldBytes() > segmentBytes / 4;
+    }
+
+    public boolean hasSetAside() {
+        return shares.stream().anyMatch(share -> !share.store.setAside().isEmpty());
+    }
+
+    /** Whether nothing is written, on its way or can be merged, so that waiting makes no room. */
+    public boolean isSettled() {
+        return heldBytes() == lastingBytes()
+                && shares.stream()
+                        .allMatch(share -> share.reservedBytes + share.mergingBytes == 0 && share.store.isCompact());
+    }
+
+    /**
+     * The widest batch that fits. Half of the spare room is only for narrow indexes,
+     * since many small batches of a wide one would use it all up.
+     *
+     * @param searchable whether none of its indexes is set aside
+     */
+    public Width room(boolean searchable) {
+        long taken = takenBytes();
+        long free = segmentBytes - taken;
+        // A batch may borrow the room of merges that have nothing to do, until it is a segment.
+        long borrowing = (free + Math.max(0, mergeBytes - sum(share -> share.mergingBytes))) / BYTES_IN_BATCH;
+        if (taken <= segmentBytes / 4) {
+            return new Width(Math.max(LEAST_WIDTH, borrowing), 0);
+        }
+        long usual = isSettled() ? Math.min(free / BYTES_IN_SEGMENT, borrowing) : free / BYTES_IN_BATCH;
+        long spare = mergeBytes / 4;
+        long small = searchable ? (free + spare / 2) / (NARROWER * BYTES_WHILE_WRITTEN) : 0;
+        return new Width(Math.max(0, Math.max(usual, small)), (free + spare) / (NARROWER * BYTES_WHILE_WRITTEN));
+    }
+
+    /** Takes room for a peer's segment until {@link #endExpecting}, if there is any. */
+    public boolean expect(int fields) {
+        boolean fits = takenBytes() + fields * BYTES_IN_SEGMENT <= segmentBytes;
+        comingFields.addAndGet(fits ? fields : 0);
+        return fits;
+    }
+
+    public void endExpecting(int fields) {
+        comingFields.addAndGet(-fields);
+    }
+
+    public Share shareOf(IndexStore store) {
+        Share share = new Share(store);
+        shares.add(share);
+        return share;
+    }
+
+    /** The fields of a store that is being opened. Any thread may call. */
+    public final class Opening implements StoreOptions.FieldRoom {
+        private final AtomicLong held = new AtomicLong();
+        private volatile boolean refused;
+
+        /** For the files of others. The limit is above what a copy keeps, so the partitions of a peer with the same heap fit. */
+        @Override
+        public long admit(long fields) throws IOException {
+            synchronized (comingFields) {
+                if (bytesInSegments() + fields * BYTES_IN_SEGMENT > segmentBytes + mergeBytes * 2 / 3) {
+                    refused = true;
+                    throw new IOException(NO_ROOM);
+                }
+                return hold(fields);
+            }
+        }
+
+        /** For its own, which no waiting would make narrower. If a larger heap wrote them, it leaves room for other partitions. */
+        public long admitOwn(long fields) {
+            synchronized (comingFields) {
+                long free = segmentBytes - heldBytes();
+                return hold(
+                        fields * BYTES_IN_SEGMENT <= free + mergeBytes / 3
+                                ? fields
+                                : Math.min(fields, Math.max(free / 2, mergeBytes / 64) / BYTES_IN_SEGMENT));
+            }
+        }
+
+        private long hold(long fields) {
+            held.addAndGet(fields);
+            comingFields.addAndGet(fields);
+            mappingBytes = Math.clamp(segmentBytes - bytesInSegments(), 0, mappingBytes);
+            return fields;
+        }
+
+        /** Ends an attempt, and returns whether it had no room. A store that has opened is counted by its {@link Share}. */
+        public boolean end() {
+            comingFields.addAndGet(-held.getAndSet(0));
+            boolean was = refused;
+            refused = false;
+            return was;
+        }
+    }
+
+    /** One replica's part. */
+    public final class Share {
+        private final IndexStore store;
+        private long reservedBytes;
+        private long mergingBytes;
+        private long wantedBytes;
+        private int refusals;
+
+        private Share(IndexStore store) {
+            this.store = store;
+        }
+
+        /** Takes room for a batch until {@link #release}, if there is any. */
+        public boolean reserve(Refresh refresh) {
+            long fields = refresh.width().inBatch();
+            long bytes = bytesOfBatch(fields);
+            // Only a much narrower batch overtakes one that has waited longer.
+            boolean inTurn =
+                    shares.stream().noneMatch(other -> other.refusals > refusals + 1 && other.wantedBytes <= 2 * bytes);
+            boolean fits = fields == 0 || (inTurn && refresh.width().fits(room(!refresh.hasAny(store.setAside()))));
+            wantedBytes = bytes;
+            reservedBytes = fits ? bytes : 0;
+            refusals = fits ? 0 : refusals + 1;
+            return fits;
+        }
+
+        public void release() {
+            reservedBytes = 0;
+        }
+
+        /**
+         * Takes room for a merge or a relief until {@link #endMerge}, if there is any. However full the node, the widest fits once
+         * the other work is done, and narrow ones fit beside it.
+         */
+        public boolean beginMerge(SegmentJob job) {
+            long lasting = lastingBytes();
+            long busy = heldBytes() - lasting + sum(share -> share.reservedBytes + share.mergingBytes);
+            boolean fits =
+                    busy + bytesOfMerge(job) <= Math.max(0, segmentBytes - lasting) + mergeBytes + mergeBytes / 8;
+            mergingBytes += fits ? bytesOfMerge(job) : 0;
+            return fits;
+        }
+
+        public void endMerge(SegmentJob job) {
+            mergingBytes -= bytesOfMerge(job);
+        }
+
+        /** How often the batch that waits has found no room. */
+        public int refusals() {
+            return refusals;
+        }
+
+        public void close() {
+            shares.remove(this);
+        }
+    }
+}

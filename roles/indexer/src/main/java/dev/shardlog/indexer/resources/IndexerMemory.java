@@ -1,0 +1,191 @@
+package dev.shardlog.indexer.resources;
+
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.SegmentJob;
+import dev.shardlog.indexer.apply.Applier;
+import dev.shardlog.indexer.apply.RecentSources;
+import dev.shardlog.runtime.HeapPool;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Keeps all that an indexer holds within one {@link HeapPool}, which searches and its gateway's requests share. No wait is for
+ * memory that only the waiter could free. It lives on the loop.
+ *
+ * <pre>
+ * caches              have what is free, and shrink at once
+ * pending documents   applying waits, unless a replica has very few
+ * refreshes           get smaller, and take turns
+ * changes             have what fields leave of a part of the pool. Those over that are indexed again, or merged
+ * all else            is counted, and has a bound of its own
+ * </pre>
+ */
+public final class IndexerMemory {
+    /** What changes and fields may have together. Neither is soon freed, and the rest has room for the largest request. */
+    private static final double LASTING = 0.45;
+
+    /** Caches, changes and batches keep one part in this many. */
+    private static final int PART_KEPT = 16;
+
+    private static final Duration WAIT_TO_REPORT = Duration.ofSeconds(10);
+
+    private record Batch(Part part, long bytes, Runnable start) {}
+
+    private final Loop loop;
+    private final IndexerTuning tuning;
+    private final long leastBatchBytes;
+    private final HeapPool pool;
+    private final FieldMemory fields;
+    private final RecentSources sources;
+    private final HeapPool.Share common;
+    private final List<Part> parts = new ArrayList<>();
+    private final Deque<Batch> waiting = new ArrayDeque<>();
+
+    /** The share of their own budgets that the replicas have for changes. */
+    private double scale = 1;
+
+    public IndexerMemory(Loop loop, IndexerTuning tuning, FieldMemory fields, RecentSources sources) {
+        this.loop = loop;
+        this.tuning = tuning;
+        this.leastBatchBytes = Math.min(4 << 20, tuning.poolBytes() / PART_KEPT);
+        this.pool = new HeapPool(tuning.poolBytes());
+        this.fields = fields;
+        this.sources = sources;
+        this.common = pool.share(0);
+    }
+
+    public HeapPool pool() {
+        return pool;
+    }
+
+    /** Tells the caches their budget, on any thread. */
+    public void lendTo(LongConsumer caches) {
+        long least = tuning.cacheBytes() / PART_KEPT;
+        var _ = pool.share(least);
+        pool.lendTo(free -> caches.accept(least + Math.clamp(free, 0, tuning.cacheBytes() - least)));
+    }
+
+    /** Counts anew, sets the stores' budgets, and starts the refreshes that fit. Call it often. */
+    public void balance() {
+        long fieldBytes = fields.heldBytes();
+        common.hold(fieldBytes + sources.bytes());
+        // While the layout changes, the partitions' own budgets add up to more than the node's.
+        long wanted = parts.stream().mapToLong(part -> part.ownChangedBytes).sum();
+        double room = Math.max((double) tuning.changedBytes() / PART_KEPT, LASTING * tuning.poolBytes() - fieldBytes);
+        scale = Math.min(1, room / wanted);
+        long batchBytes = Math.max(leastBatchBytes, pool.freeBytes() / 2);
+        parts.forEach(part -> part.store.limit(part.mostChangedBytes(), batchBytes));
+        while (!waiting.isEmpty() && mayStart(waiting.getFirst())) {
+            Batch next = waiting.removeFirst();
+            next.part().begin(next);
+        }
+    }
+
+    /** One that does not fit runs alone, and if it is large, only once the changes have made way. */
+    private boolean mayStart(Batch batch) {
+        return batch.bytes() <= pool.freeBytes()
+                || (parts.stream().allMatch(part -> part.batchBytes == 0)
+                        && (batch.bytes() <= 2 * leastBatchBytes
+                                || parts.stream().allMatch(part -> part.changedRowBytes <= part.mostChangedBytes())));
+    }
+
+    /** @param bufferBytes the partition's share of {@link IndexerTuning#bufferBytes} */
+    public Part partOf(IndexStore store, long bufferBytes) {
+        Part part = new Part(store, bufferBytes);
+        parts.add(part);
+        return part;
+    }
+
+    /** One replica's. */
+    public final class Part {
+        private final IndexStore store;
+        private final long ownChangedBytes;
+        private final HeapPool.Share pending;
+        private final HeapPool.Share counted = pool.share(0);
+        private final HeapPool.Share jobs = pool.share(0);
+        private long batchBytes;
+        private long changedRowBytes;
+        private long movedAwakeNs = loop.awakeNs();
+
+        private Part(IndexStore store, long bufferBytes) {
+            this.store = store;
+            this.ownChangedBytes = tuning.changedBytes(bufferBytes);
+            this.pending = pool.share(bufferBytes / 4);
+        }
+
+        private long mostChangedBytes() {
+            return (long) (scale * ownChangedBytes);
+        }
+
+        /** @param otherBytes its pages of the log, and its outcomes */
+        public void update(Applier.Standing standing, long otherBytes) {
+            pending.hold(standing.pendingBytes());
+            counted.hold(standing.changedBytes() + otherBytes);
+            changedRowBytes = standing.changedRowBytes();
+            if (!isWaiting()) {
+                movedAwakeNs = loop.awakeNs();
+            }
+        }
+
+        public long mostPendingBytes() {
+            return pending.limit();
+        }
+
+        /** Whether applying has to wait, until a refresh or another user of the pool has made room. */
+        public boolean isFull() {
+            return !pending.hasRoomFor(1);
+        }
+
+        private boolean isWaiting() {
+            return isFull() || waiting.stream().anyMatch(batch -> batch.part().equals(this));
+        }
+
+        /** Whether it has long been held up. Call it often. */
+        public boolean hasWaitedLong() {
+            if (!isWaiting()) {
+                movedAwakeNs = loop.awakeNs();
+            }
+            return loop.hasBeenAwake(movedAwakeNs, WAIT_TO_REPORT);
+        }
+
+        /** Starts a refresh in its turn, which lasts until {@link #endBatch}. */
+        public void awaitTurn(List<SegmentJob> refresh, Runnable start) {
+            long bytes = refresh.stream()
+                    .mapToLong(job -> job.heapBytes() + FieldMemory.bytesOfBatch(job.fields()))
+                    .sum();
+            waiting.add(new Batch(this, bytes, start));
+            balance();
+        }
+
+        private void begin(Batch batch) {
+            batchBytes = batch.bytes();
+            jobs.add(batchBytes);
+            batch.start().run();
+        }
+
+        public void endBatch() {
+            jobs.add(-batchBytes);
+            batchBytes = 0;
+            balance();
+        }
+
+        /** Counts a merge or a relief until the result is run. They free memory, so they do not wait for the pool. */
+        public Runnable during(SegmentJob job) {
+            long bytes = job.heapBytes() + fields.bytesOfMerge(job);
+            jobs.add(bytes);
+            return () -> jobs.add(-bytes);
+        }
+
+        /** What ends later gives back nothing more. */
+        public void close() {
+            parts.remove(this);
+            waiting.removeIf(batch -> batch.part().equals(this));
+            List.of(pending, counted, jobs).forEach(HeapPool.Share::close);
+        }
+    }
+}

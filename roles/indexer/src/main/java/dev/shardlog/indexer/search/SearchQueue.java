@@ -1,0 +1,102 @@
+package dev.shardlog.indexer.search;
+
+import dev.shardlog.query.messages.Load;
+import dev.shardlog.query.messages.StandingQueue;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+
+/** The searches of one token on one indexer, and what they have cost. */
+final class SearchQueue {
+    /** Searches that are quicker than this hold up nobody, however much quicker the others are. */
+    private static final long COSTLY_NS = Duration.ofMillis(10).toNanos();
+
+    private static final int COSTLY_TIMES = 4;
+
+    /** About how many recent searches the mean cost covers. */
+    private static final int MEMORY = 32;
+
+    /** Where searches are slow, a queue of this many for each worker is no overload. */
+    private static final int HEALTHY_PER_WORKER = 3;
+
+    private static final double LONGEST_HEALTHY_NS = Duration.ofMillis(500).toNanos();
+
+    record Waiting(long sinceNs, CompletableFuture<Worker> worker) {}
+
+    final Deque<Waiting> waiting = new ArrayDeque<>();
+
+    /** The time of workers that it has had. The queue with the least goes next. */
+    double servedNs;
+
+    int running;
+
+    /** Whether it must keep out of the others' way. */
+    boolean costly;
+
+    private final StandingQueue overload;
+    private double meanNs;
+    private int measured;
+
+    /** The searches that have begun lately. */
+    private double recent;
+
+    SearchQueue(Loop loop) {
+        this.overload = new StandingQueue(loop);
+    }
+
+    /** Charges the mean at once, or a queue of slow searches would take every worker before it paid for one. */
+    double begin() {
+        running++;
+        recent++;
+        servedNs += meanNs;
+        return meanNs;
+    }
+
+    void end(double chargedNs, long tookNs) {
+        running--;
+        servedNs += tookNs - chargedNs;
+        measured = Math.min(measured + 1, MEMORY);
+        // One stall must not make a short queue look like an overload.
+        double sampleNs =
+                measured == 1 ? (double) tookNs : Math.min((double) tookNs, COSTLY_TIMES * meanNs + COSTLY_NS);
+        meanNs += (sampleNs - meanNs) / measured;
+    }
+
+    Load load() {
+        double healthyNs = Math.clamp(
+                HEALTHY_PER_WORKER * meanNs, (double) StandingQueue.HEALTHY_WAIT.toNanos(), LONGEST_HEALTHY_NS);
+        return overload.update(waitNs() / healthyNs);
+    }
+
+    /** How long a new search would wait, at the present pace. */
+    double waitNs() {
+        return waiting.size() * meanNs / Math.max(1, running);
+    }
+
+    boolean isIdle() {
+        return running == 0 && waiting.isEmpty();
+    }
+
+    /** Halves the count of recent searches, and returns whether there is nothing left to remember. */
+    boolean fade() {
+        recent /= 2;
+        return isIdle() && recent < 0.01;
+    }
+
+    /**
+     * It is costly if other tokens send much cheaper searches, or none of its own has ended yet. A stray search does not
+     * count: the others must send a quarter as many at least.
+     */
+    void compareWith(Collection<SearchQueue> all) {
+        double cheaper = 0;
+        for (SearchQueue other : all) {
+            boolean isCheaper = other.measured > 0 && (measured == 0 || meanNs > COSTLY_TIMES * other.meanNs);
+            cheaper += isCheaper ? other.recent : 0;
+        }
+        costly = (measured == 0 || meanNs > COSTLY_NS) && cheaper > Math.max(1, recent / 4);
+    }
+}

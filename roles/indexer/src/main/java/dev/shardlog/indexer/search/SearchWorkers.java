@@ -1,0 +1,175 @@
+package dev.shardlog.indexer.search;
+
+import dev.shardlog.query.messages.Load;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers that run searches. Each token has a queue, and the queues share the workers' time evenly.
+ *
+ * <p>A search cannot be interrupted, so sharing is not enough to keep others quick. There are also background workers, whose
+ * threads give way to all others. Only those run a token that is overloaded or costly, or any while indexing is behind.
+ */
+public final class SearchWorkers {
+    private static final int MAX_QUEUED_PER_WORKER = 256;
+
+    /** By then its caller has asked another replica, so running it would only make later searches late too. */
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+
+    /** A background worker is slow on a busy machine, so a search first waits this long for an ordinary one. */
+    private static final Duration OVERFLOW_WAIT = Duration.ofMillis(10);
+
+    private static final Duration FADE_PERIOD = Duration.ofSeconds(1);
+
+    private final Loop loop;
+    private final int count;
+    private final BooleanSupplier indexingIsBehind;
+    private final Map<String, SearchQueue> queues = new LinkedHashMap<>();
+
+    /** The last to finish comes first, since its caches are warm. */
+    private final Deque<Worker> idle = new ArrayDeque<>();
+
+    private final Deque<Worker> idleInBackground = new ArrayDeque<>();
+
+    /** How much the queue that went last had been served. One that was idle starts there, with no credit. */
+    private double turnNs;
+
+    /** There are {@code count} ordinary workers, and twice as many in the background. */
+    public SearchWorkers(Loop loop, int count, BooleanSupplier indexingIsBehind) {
+        this.loop = loop;
+        this.count = count;
+        this.indexingIsBehind = indexingIsBehind;
+        for (int worker = 0; worker < count; worker++) {
+            idle.add(loop.worker("search-" + worker));
+        }
+        for (int worker = count; worker < 3 * count; worker++) {
+            idleInBackground.add(loop.backgroundWorker("search-" + worker));
+        }
+        loop.every(FADE_PERIOD, () -> {
+            queues.values().removeIf(SearchQueue::fade);
+            queues.values().forEach(queue -> queue.compareWith(queues.values()));
+            dispatch();
+        });
+    }
+
+    /** Unlike one worker, it runs several tasks at a time. It fails as {@code OVERLOADED} rather than run one late. */
+    public Worker of(String token) {
+        return new Worker() {
+            @Override
+            public <T> CompletableFuture<T> run(Callable<T> task) {
+                return enqueue(queues.computeIfAbsent(token, unseen -> new SearchQueue(loop)), task);
+            }
+        };
+    }
+
+    public Load loadOf(String token) {
+        SearchQueue queue = queues.get(token);
+        return queue == null ? Load.IDLE : queue.load();
+    }
+
+    /**
+     * Runs the work on an idle worker, or not at all. One worker stays free for the next search, and none helps while searches
+     * run in the background. Any thread may call.
+     */
+    void offer(Runnable work) {
+        loop.execute(() -> {
+            if (idle.size() > 1 && idleInBackground.size() == 2 * count) {
+                Worker worker = idle.removeFirst();
+                loop.after(
+                        worker.run(() -> {
+                            work.run();
+                            return Done.DONE;
+                        }),
+                        () -> {
+                            idle.addFirst(worker);
+                            dispatch();
+                        });
+            }
+        });
+    }
+
+    int count() {
+        return count;
+    }
+
+    private <T> CompletableFuture<T> enqueue(SearchQueue queue, Callable<T> task) {
+        if (queue.waiting.size() >= MAX_QUEUED_PER_WORKER * count || queue.waitNs() > LONGEST_WAIT.toNanos() * 0.75) {
+            return CompletableFuture.failedFuture(Load.refusal());
+        }
+        if (queue.waiting.isEmpty()) {
+            queue.servedNs = Math.max(queue.servedNs, turnNs);
+        }
+        SearchQueue.Waiting waiting = new SearchQueue.Waiting(loop.nowNs(), new CompletableFuture<>());
+        CompletableFuture<T> result = waiting.worker().thenCompose(worker -> worker.run(task));
+        queue.waiting.addLast(waiting);
+        queue.compareWith(queues.values());
+        dispatch();
+        return result;
+    }
+
+    private void dispatch() {
+        while (true) {
+            SearchQueue next = null;
+            Deque<Worker> workers = null;
+            for (SearchQueue queue : queues.values()) {
+                Deque<Worker> usable = workersFor(queue);
+                if (usable != null && (next == null || queue.servedNs < next.servedNs)) {
+                    next = queue;
+                    workers = usable;
+                }
+            }
+            if (next == null || workers == null) {
+                return;
+            }
+            turnNs = Math.max(turnNs, next.servedNs);
+            next.waiting.removeFirst().worker().complete(lend(workers, next));
+        }
+    }
+
+    /** The idle workers that the queue's first search may have now, if any. */
+    private @Nullable Deque<Worker> workersFor(SearchQueue queue) {
+        while (!queue.waiting.isEmpty() && hasWaited(queue, LONGEST_WAIT)) {
+            CompletableFuture<Worker> late = queue.waiting.removeFirst().worker();
+            loop.execute(() -> late.completeExceptionally(Load.refusal()));
+        }
+        boolean yields = queue.load().standing() || queue.costly || indexingIsBehind.getAsBoolean();
+        if (queue.waiting.isEmpty() || (queue.costly && queue.running >= Math.max(1, count / 8))) {
+            return null;
+        }
+        if (!yields && !idle.isEmpty()) {
+            return idle;
+        }
+        return !idleInBackground.isEmpty() && (yields || hasWaited(queue, OVERFLOW_WAIT)) ? idleInBackground : null;
+    }
+
+    private boolean hasWaited(SearchQueue queue, Duration wait) {
+        return loop.hasElapsed(queue.waiting.getFirst().sinceNs(), wait);
+    }
+
+    /** A worker for one task, which pays for its time and gives the worker back. */
+    private Worker lend(Deque<Worker> workers, SearchQueue queue) {
+        Worker worker = workers.removeFirst();
+        double chargedNs = queue.begin();
+        long startNs = loop.awakeNs();
+        return new Worker() {
+            @Override
+            public <T> CompletableFuture<T> run(Callable<T> task) {
+                return worker.run(task).whenComplete((value, error) -> {
+                    queue.end(chargedNs, loop.awakeNs() - startNs);
+                    workers.addFirst(worker);
+                    dispatch();
+                });
+            }
+        };
+    }
+}

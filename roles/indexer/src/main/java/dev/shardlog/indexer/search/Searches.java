@@ -1,0 +1,129 @@
+package dev.shardlog.indexer.search;
+
+import dev.shardlog.index.columns.View;
+import dev.shardlog.index.search.Budget;
+import dev.shardlog.index.search.Finder;
+import dev.shardlog.index.search.SegmentWorkers;
+import dev.shardlog.index.search.Translator;
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.indexer.replica.FileGuard;
+import dev.shardlog.indexer.replica.Replica;
+import dev.shardlog.indexer.resources.IndexerContext;
+import dev.shardlog.query.messages.Bugs;
+import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.model.Plan;
+import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.lucene.search.FuzzyTermsEnum;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.IOUtils;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+
+/** Runs searches on a few workers. A search treats all its partitions as one index, so it keeps one list of hits. */
+public final class Searches {
+
+    /** Visiting this many documents takes several times as long as waking a thread. */
+    private static final int DOCUMENTS_PER_THREAD = 200_000;
+
+    private interface Job<T> {
+        T run(List<View> partitions, Budget budget) throws IOException;
+    }
+
+    private final IndexerContext around;
+    private final SearchWorkers workers;
+    private final Finder finder;
+    private final SearchMemory memory;
+
+    public Searches(IndexerContext around, SearchWorkers workers, SearchMemory memory) {
+        this.around = around;
+        this.memory = memory;
+        this.workers = workers;
+        this.finder = new Finder(
+                new SegmentWorkers(workers::offer, Math.max(1, workers.count() - 1), DOCUMENTS_PER_THREAD), 0);
+    }
+
+    /** Any thread may call. */
+    public void resizeCache(long bytes) {
+        finder.resize(bytes);
+    }
+
+    /** @param replicas gives them once they can answer */
+    public CompletableFuture<IndexerMessages.Surveyed> survey(
+            IndexerMessages.SurveyPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
+        return run(asked.asker(), replicas, (views, budget) -> finder.survey(views, updated(asked.search()), budget))
+                .thenApply(counted -> new IndexerMessages.Surveyed(
+                        counted, workers.loadOf(asked.asker().token())));
+    }
+
+    public CompletableFuture<IndexerMessages.Searched> search(
+            IndexerMessages.SearchPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
+        return run(
+                        asked.asker(),
+                        replicas,
+                        (views, budget) -> finder.search(views, updated(asked.search()), asked.statistics(), budget))
+                .thenApply(found -> new IndexerMessages.Searched(
+                        found, workers.loadOf(asked.asker().token())));
+    }
+
+    /** Call with the views in hand. Only then is this node's state sure to have all their fields. */
+    private Search updated(Search search) {
+        Plan plan = search.plan();
+        return plan == null
+                ? search
+                : plan.update(search, around.mappings(), around.metadata().state());
+    }
+
+    private <T> CompletableFuture<T> run(
+            IndexerMessages.Asker asker, Supplier<CompletableFuture<List<Replica>>> replicas, Job<T> job) {
+        return memory.during(reserved -> {
+                    reserved.add(asker.requestBytes());
+                    Budget budget = new Budget(reserved, asker.answerBytes());
+                    return replicas.get().thenCompose(ready -> {
+                        List<IndexStore> stores =
+                                ready.stream().map(Replica::store).toList();
+                        return FileGuard.run(
+                                workers.of(asker.token()),
+                                ready.stream().map(Replica::guard).toList(),
+                                () -> runOn(stores, job, budget));
+                    });
+                })
+                .exceptionally(error -> {
+                    throw Bugs.contain("a search", error);
+                });
+    }
+
+    private static <T> T runOn(List<IndexStore> stores, Job<T> job, Budget budget) throws IOException {
+        List<View> views = new ArrayList<>();
+        try {
+            for (IndexStore store : stores) {
+                views.add(store.acquire());
+            }
+            return refusing(job, views, budget);
+        } finally {
+            IOUtils.applyToAll(views, View::close);
+        }
+    }
+
+    /** Trouble with the files is the guard's. Only the limits that Lucene is known to have are the caller's fault. */
+    private static <T> T refusing(Job<T> job, List<View> views, Budget budget) throws IOException {
+        try {
+            return job.run(views, budget);
+        } catch (UncheckedIOException | AlreadyClosedException ofFiles) {
+            throw ofFiles;
+        } catch (IndexSearcher.TooManyClauses tooMany) {
+            throw Translator.tooManyClauses();
+        } catch (TooComplexToDeterminizeException | FuzzyTermsEnum.FuzzyTermsException refused) {
+            throw Failure.invalid("the query cannot be run: " + refused.getMessage());
+        } catch (RuntimeException | StackOverflowError | AssertionError error) {
+            throw Bugs.contain("a search", error);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package dev.shardlog.indexer.snapshot;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.indexer.resources.IndexerContext;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Wire;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The metadata's pointer to a partition's newest snapshot. Each one replaces the last by compare-and-set, and covers
+ * at least as much of every shard.
+ *
+ * @param manifest the key of its {@link SnapshotManifest} in the bucket
+ * @param damaged whether a download, an upload or a scrub found an object lost or wrong, so that the next upload must be a whole one.
+ *     {@link SnapshotPointers} reads it by name
+ * @param lineage that of its files; null if an earlier release uploaded it
+ * @param documents how many its files hold, for choosing between two lineages
+ */
+public record Snapshot(
+        String uploader,
+        String manifest,
+        long[] positions,
+        boolean damaged,
+        @Nullable String lineage,
+        long documents) {
+    public static final String PREFIX = SnapshotPointers.PREFIX;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);
+
+    /** The key in the metadata. With a slash, it is also the prefix of the partition's objects. */
+    static String keyOf(Partition partition) {
+        return SnapshotPointers.keyOf(partition);
+    }
+
+    public static @Nullable Snapshot of(ClusterState state, Partition partition) {
+        Stored stored = state.values().get(keyOf(partition));
+        return stored == null ? null : Wire.decode(stored.bytes(), Snapshot.class);
+    }
+
+    /** Points the metadata at this snapshot, unless the pointer has changed since that version. */
+    public Command.Put replacing(Partition partition, long version) {
+        String key = keyOf(partition);
+        return new Command.Put(Map.of(key, version), Map.of(key, Wire.encode(this)), List.of());
+    }
+
+    /** Has the next upload be a whole one, unless this snapshot is no longer the partition's. */
+    public void markDamaged(IndexerContext around, Partition partition, String why) {
+        ClusterState state = around.metadata().state();
+        Snapshot current = of(state, partition);
+        if (current != null && !current.damaged && current.manifest.equals(manifest)) {
+            LOG.warn("the snapshot of partition {} is damaged: {}", partition.id(), why);
+            around.loop()
+                    .detach(around.metadata().commit(asDamaged().replacing(partition, versionOf(state, partition))));
+        }
+    }
+
+    private Snapshot asDamaged() {
+        return new Snapshot(uploader, manifest, positions, true, lineage, documents);
+    }
+
+    /** Says that an object is absent or wrong, which is also how a snapshot looks once a newer one has replaced it. */
+    public static Failure unusable(String why) {
+        return new Failure(Failure.Kind.GONE, why);
+    }
+
+    /** 0 if there is none yet. */
+    public static long versionOf(ClusterState state, Partition partition) {
+        return state.versionOf(keyOf(partition));
+    }
+
+    /** Every object of an upload that means to replace this version has a key that starts so. Keys sort by version. */
+    public static String uploadsAfter(Partition partition, long version) {
+        return keyOf(partition) + "/%016x".formatted(version);
+    }
+}

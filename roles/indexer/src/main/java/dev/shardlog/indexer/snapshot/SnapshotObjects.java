@@ -1,0 +1,95 @@
+package dev.shardlog.indexer.snapshot;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.indexer.resources.IndexerContext;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Reads and deletes one partition's objects in the bucket, and tells a bad object, which is {@link Snapshot#unusable}, from an outage. */
+public final class SnapshotObjects {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(400);
+    private static final int ATTEMPTS = 5;
+    private static final int READS_AT_ONCE = 8;
+    private static final int DELETES_PER_REQUEST = 1000;
+
+    private final Loop loop;
+    private final Bucket bucket;
+    private final String prefix;
+
+    public SnapshotObjects(IndexerContext around, Partition partition) {
+        this.loop = around.loop();
+        this.bucket = around.bucket();
+        this.prefix = Snapshot.keyOf(partition) + "/";
+    }
+
+    public CompletableFuture<SnapshotManifest> manifestOf(Snapshot snapshot) {
+        return get(snapshot.manifest()).thenApply(SnapshotManifest::decode).thenApply(manifest -> {
+            // A sweep that went by another's manifest would delete this one's packs.
+            if ((manifest.key() != null && !manifest.key().equals(snapshot.manifest()))
+                    || manifest.files().stream()
+                            .anyMatch(entry -> !entry.upload().startsWith(prefix))) {
+                throw Snapshot.unusable(snapshot.manifest() + " is the manifest of another snapshot");
+            }
+            return manifest;
+        });
+    }
+
+    CompletableFuture<byte[]> get(String key) {
+        return read(key, () -> bucket.get(key));
+    }
+
+    /** Reads a byte of each, since a listing may be late. */
+    public CompletableFuture<Done> requireAll(Set<String> keys) {
+        CompletableFuture<Done> all = Done.now();
+        for (List<String> some : keys.stream()
+                .sorted()
+                .gather(Gatherers.windowFixed(READS_AT_ONCE))
+                .toList()) {
+            all = all.thenCompose(before -> Futures.all(some.stream()
+                            .map(key -> read(key, () -> bucket.get(key, 0, 1)))
+                            .toList()))
+                    .thenApply(found -> Done.DONE);
+        }
+        return all;
+    }
+
+    /** A store that checks its objects answers with an error for a damaged one, every time, while it lists as usual. */
+    private CompletableFuture<byte[]> read(String key, Supplier<CompletableFuture<Optional<byte[]>>> get) {
+        AtomicInteger attempts = new AtomicInteger();
+        return loop.retry(RETRY_PAUSE, () -> attempts.incrementAndGet() < ATTEMPTS, get)
+                .exceptionallyCompose(error -> {
+                    Failure failure = Failure.of(error);
+                    if (!failure.isTransient() || failure.kind() == Failure.Kind.OVERLOADED) {
+                        throw failure;
+                    }
+                    return bucket.listAll(key, "")
+                            .thenCompose(answering -> get.get().exceptionally(again -> {
+                                throw Snapshot.unusable("the store cannot read " + key + ": "
+                                        + Failure.of(again).getMessage());
+                            }));
+                })
+                .thenApply(found -> found.orElseThrow(() -> Snapshot.unusable("the store has no object " + key)));
+    }
+
+    public CompletableFuture<List<Bucket.Item>> list() {
+        return bucket.listAll(prefix, "");
+    }
+
+    public CompletableFuture<?> delete(Stream<String> keys) {
+        return Futures.all(keys.gather(Gatherers.windowFixed(DELETES_PER_REQUEST))
+                .map(bucket::delete)
+                .toList());
+    }
+}
