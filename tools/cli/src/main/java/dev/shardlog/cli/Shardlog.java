@@ -72,7 +72,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ReleaseCommand.class
         })
 public final class Shardlog {
-    static final String VERSION = "0.4.0";
+    static final String VERSION = "0.5.0";
 
     private Shardlog() {}
 
