@@ -33,7 +33,7 @@ public final class Draft {
     public Draft(ClusterState before, boolean replaysOldLog) {
         this.replaysOldLog = replaysOldLog;
         this.before = before;
-        this.format = before.format();
+        this.format = replaysOldLog ? before.format() : Math.max(before.format(), Release.LEAST_FORMAT);
         this.settings = before.settings();
         this.layout = before.layout();
         this.order = before.order();

@@ -10,13 +10,16 @@ import java.util.Map;
  * next level brings.
  *
  * @param format the highest level that it knows
- * @param commands the level that brought each command that is younger than the first
+ * @param commands the level that brought each command that is younger than {@link #LEAST_FORMAT}
  */
 public record Release(int format, Map<Class<? extends Command>, Integer> commands) {
-    /** That of 0.3.0, and of all that earlier releases stored. */
+    /** That of all that releases up to 0.4.0 stored. */
     public static final int FIRST_FORMAT = 1;
 
-    public static final Release CURRENT = new Release(FIRST_FORMAT, Map.of());
+    /** That of 0.5.0, which runs beside no earlier release. Any command raises a cluster to it, so no code asks for it. */
+    public static final int LEAST_FORMAT = 2;
+
+    public static final Release CURRENT = new Release(LEAST_FORMAT, Map.of());
 
     /** The {@link LogRecord#rules} that writers log under at a level. Later rules come with a later level. */
     public static int rulesAt(int level) {

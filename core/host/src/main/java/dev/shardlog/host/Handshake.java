@@ -30,10 +30,7 @@ final class Handshake {
      * Rises only when two releases cannot talk at all. Releases up to 0.2.0 send none, which reads as 0, and they can
      * still read the failure that says so.
      */
-    private static final int PROTOCOL = 2;
-
-    /** That of 0.3.0, whose messages between a client and a node still hold. */
-    private static final int CLIENT_PROTOCOL = 1;
+    static final int PROTOCOL = 3;
 
     record Challenge(int protocol, String clusterId, byte[] nonce) {}
 
@@ -62,22 +59,19 @@ final class Handshake {
     }
 
     /** Throws a {@code DENIED} failure if the other end is too old. The later of two releases decides. */
-    static void checkProtocol(int theirs, boolean betweenNodes) {
-        if (theirs < CLIENT_PROTOCOL) {
+    static void checkProtocol(int theirs) {
+        if (theirs < PROTOCOL) {
             throw denied(
-                    "shardlog 0.2.0 and earlier cannot talk to later releases; stop and upgrade every node, and build Java programs again on the new client");
-        }
-        if (betweenNodes && theirs < PROTOCOL) {
-            throw denied("nodes of shardlog 0.3.0 cannot talk to those of later releases; stop and upgrade every node");
+                    "shardlog " + (theirs == 2 ? "0.4.0" : theirs == 1 ? "0.3.0" : "0.2.0 and earlier")
+                            + " cannot talk to later releases; stop and upgrade every node, and build Java programs again on the new client");
         }
     }
 
     Response respond(Challenge challenge) {
-        if (welcomedBy != null
-                && (!welcomedBy.equals(challenge.clusterId()) || challenge.protocol() < CLIENT_PROTOCOL)) {
+        if (welcomedBy != null && (!welcomedBy.equals(challenge.clusterId()) || challenge.protocol() < PROTOCOL)) {
             throw Failure.unknown("it belongs to another cluster, or is of an earlier release");
         }
-        checkProtocol(challenge.protocol(), credentials.isNode());
+        checkProtocol(challenge.protocol());
         if (!credentials.isNode()) {
             return new Response(
                     PROTOCOL, false, new byte[0], credentials.token().getBytes(UTF_8));

@@ -15,7 +15,6 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -33,13 +32,15 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SocketNetworkTest {
     private static final Duration PATIENT = Duration.ofSeconds(50);
     private static final Credentials NODE = Credentials.node("cluster", "secret", "token");
     private static final Handshake.Response CLIENT_HELLO =
-            new Handshake.Response(1, false, new byte[0], "token".getBytes(UTF_8));
+            new Handshake.Response(Handshake.PROTOCOL, false, new byte[0], "token".getBytes(UTF_8));
     private static final Address ANY_PORT = new Address("127.0.0.1", 0);
 
     @WireName("test.echo")
@@ -247,19 +248,17 @@ class SocketNetworkTest {
         }
     }
 
-    @Test
-    void aNodeOfAnEarlierProtocolIsRefusedByNameAndItsClientIsNot() throws IOException {
-        try (Socket node = greet(address, new Handshake.Response(1, true, new byte[16], new byte[32]))) {
-            assertThat(new String(node.getInputStream().readAllBytes(), UTF_8)).contains("DENIED", "shardlog 0.3.0");
+    @ParameterizedTest
+    @CsvSource({"1, true, 0.3.0", "1, false, 0.3.0", "2, true, 0.4.0", "2, false, 0.4.0"})
+    void aNodeOrClientOfAnEarlierProtocolIsRefusedByName(int protocol, boolean isNode, String release)
+            throws IOException {
+        try (Socket old = greet(address, new Handshake.Response(protocol, isNode, new byte[16], new byte[32]))) {
+            assertThat(new String(old.getInputStream().readAllBytes(), UTF_8))
+                    .contains("DENIED", "shardlog " + release);
         }
-        assertThatThrownBy(() -> new Handshake(NODE).respond(new Handshake.Challenge(1, "cluster", new byte[16])))
-                .hasMessageContaining("shardlog 0.3.0");
-        try (Socket client = greet(address, CLIENT_HELLO)) {
-            DataInputStream in = new DataInputStream(client.getInputStream());
-            in.skipNBytes(in.readInt());
-            byte[] welcome = in.readNBytes(in.readInt());
-            assertThat(new Frames.Frame(welcome, welcome.length).kind()).isEqualTo(Frames.HANDSHAKE);
-        }
+        assertThatThrownBy(
+                        () -> new Handshake(NODE).respond(new Handshake.Challenge(protocol, "cluster", new byte[16])))
+                .hasMessageContaining("shardlog " + release);
     }
 
     private static Socket greet(Address to, Handshake.Response response) throws IOException {

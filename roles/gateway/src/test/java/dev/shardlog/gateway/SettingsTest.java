@@ -25,7 +25,7 @@ final class SettingsTest {
         return served.send("PUT", "/_log/settings", body);
     }
 
-    /** Every node but these joins again, with a release that knows format 2. */
+    /** Every node but these joins again, with a release that knows format 3. */
     private void upgradeAllBut(String... names) {
         served.change(cluster -> {
             cluster.state.settings().expected().forEach((name, role) -> {
@@ -33,7 +33,7 @@ final class SettingsTest {
                     cluster.join(name, role);
                 }
                 Member old = requireNonNull(cluster.state.members().get(name));
-                int format = List.of(names).contains(name) ? 1 : 2;
+                int format = List.of(names).contains(name) ? 2 : 3;
                 cluster.apply(new MemberCommand.Join(
                         new Member(
                                 name,
@@ -56,12 +56,12 @@ final class SettingsTest {
     @Test
     void settingsChangeAllOrNone() {
         assertThat(served.api.settings().join())
-                .isEqualTo(new SettingList(Map.of("format", "1", "retention", "1s"), 1, List.of()));
+                .isEqualTo(new SettingList(Map.of("format", "2", "retention", "1s"), 2, List.of()));
         assertThat(served.api
                         .set(Map.of("format", "latest", "retention", "168h"))
                         .join()
                         .settings())
-                .isEqualTo(Map.of("format", "1", "retention", "7d"));
+                .isEqualTo(Map.of("format", "2", "retention", "7d"));
         set("{'retention': 'long'}").isRefusal(400, "a period such as");
         set("{'retention': '999999999d'}").isRefusal(400, "up to 36500d");
         set("{'colour': 'red'}").isRefusal(400, "colour");
@@ -78,8 +78,8 @@ final class SettingsTest {
     void theLatestFormatWaitsForEveryNode() {
         upgradeAllBut("writer-1");
         assertThat(served.api.settings().join().behind()).containsExactly("writer-1");
-        set("{'format': 'latest'}").isRefusal(409, "format 2 is not known to writer-1");
+        set("{'format': 'latest'}").isRefusal(409, "format 3 is not known to writer-1");
         upgradeAllBut();
-        assertThat(served.api.set(Map.of("format", "latest")).join().settings()).containsEntry("format", "2");
+        assertThat(served.api.set(Map.of("format", "latest")).join().settings()).containsEntry("format", "3");
     }
 }

@@ -2,6 +2,7 @@ package dev.shardlog.metadata;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Release;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,6 +96,25 @@ final class OldLogTest {
                 assertThat(read(flipped)).isEqualTo(new StoreFormat.Contents(before, end < file.length));
             }
         }
+    }
+
+    @Test
+    void theFirstCommandRaisesAnOldClusterToALevelThatEarlierReleasesRefuse() throws IOException {
+        Rig rig = new Rig(1, 3);
+        byte[] file = fixture("0.2.0", "snapshot");
+        for (int member = 0; member < 3; member++) {
+            rig.start(member, diskWith(rig, file, 1));
+        }
+        ClusterState old =
+                MemberStore.read(rig.nodes[0].disk(), Release.CURRENT).image().latest();
+        assertThat(old.format()).isEqualTo(Release.FIRST_FORMAT);
+        rig.testifyAs(old.members().keySet().toArray(String[]::new));
+        rig.settle();
+        rig.write(rig.client(), 0, 1);
+        rig.settle();
+
+        assertThatThrownBy(() -> MemberStore.read(rig.nodes[0].disk(), new Release(Release.FIRST_FORMAT, Map.of())))
+                .hasMessageContaining("this cluster is at format 2");
     }
 
     @Test

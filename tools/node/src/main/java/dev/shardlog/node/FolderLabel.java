@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Says whose a data folder is. There are two copies, so that either mends the other.
  *
  * <pre>
- * shardlog 1 CLUSTER NODE     the folder's format, and whose it is
+ * shardlog 2 CLUSTER NODE     the folder's format, and whose it is. Releases up to 0.4.0 take only format 1
  * crc32c 1a2b3c4d             of the first line. Up to 0.2.0 there was one copy, without this line
  * </pre>
  */
@@ -30,11 +30,15 @@ final class FolderLabel {
     private final String folder;
     private final String owner;
 
+    /** The label that earlier releases gave this node's folder. */
+    private final String earlierOwner;
+
     /** @param folder what to call it in messages */
     FolderLabel(Disk disk, String folder, String cluster, String node) {
         this.disk = disk;
         this.folder = folder;
-        this.owner = "shardlog 1 " + cluster + " " + node;
+        this.owner = "shardlog 2 " + cluster + " " + node;
+        this.earlierOwner = "shardlog 1 " + cluster + " " + node;
     }
 
     /** Labels a folder that has no label. Refuses one that is another node's, or that cannot be shown to be ours. */
@@ -47,11 +51,11 @@ final class FolderLabel {
         }
         for (String label : found) {
             String named = firstLine(label);
-            if (!named.equals(owner) && label.equals(labelOf(named))) {
+            if (!isOurs(named) && label.equals(labelOf(named))) {
                 throw Failure.conflict(folder + " belongs to '" + named + "', and this node is '" + owner + "'");
             }
         }
-        if (!found.isEmpty() && found.stream().map(FolderLabel::firstLine).noneMatch(owner::equals)) {
+        if (!found.isEmpty() && found.stream().map(FolderLabel::firstLine).noneMatch(this::isOurs)) {
             throw Failure.conflict("the label of " + folder
                     + " has no sound checksum, so it is damaged or another node's."
                     + " It reads '" + firstLine(found.getFirst()).replaceAll("\\P{Print}+", "?")
@@ -66,12 +70,16 @@ final class FolderLabel {
         for (String name : NAMES) {
             String label = read(name);
             if (!label.equals(labelOf(owner))) {
-                if (!label.isEmpty() && !label.equals(owner + "\n")) {
+                if (!label.isEmpty() && !label.equals(earlierOwner + "\n") && !label.equals(labelOf(earlierOwner))) {
                     LOG.warn("{}/{} is damaged, and is written afresh", folder, name);
                 }
                 write(name);
             }
         }
+    }
+
+    private boolean isOurs(String named) {
+        return named.equals(owner) || named.equals(earlierOwner);
     }
 
     /** A full disk must not keep a node from starting, and freeing space. */

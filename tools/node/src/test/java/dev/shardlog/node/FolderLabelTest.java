@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.StorageFault;
 import java.io.IOException;
@@ -22,7 +23,7 @@ class FolderLabelTest {
     }
 
     private void assertServesOnlyTheFirstBroker() throws IOException {
-        assertThatThrownBy(labelOf("broker-2")::claim).hasMessageContaining("belongs to 'shardlog 1 c1 broker-1'");
+        assertThatThrownBy(labelOf("broker-2")::claim).hasMessageContaining("belongs to 'shardlog 2 c1 broker-1'");
         labelOf("broker-1").claim();
         assertThat(disk.peek("owner")).isEqualTo(disk.peek("owner.copy"));
     }
@@ -53,6 +54,17 @@ class FolderLabelTest {
         labelOf("broker-1").claim();
         List.of("owner", "owner.copy").forEach(name -> disk.makeUnreadable(name, 0));
         labelOf("broker-1").mend();
+        assertServesOnlyTheFirstBroker();
+    }
+
+    @Test
+    void aFolderOfFormatOneIsLabelledSoThatEarlierReleasesRefuseIt() throws IOException {
+        byte[] line = "shardlog 1 c1 broker-1".getBytes(UTF_8);
+        String label = "%s\ncrc32c %08x\n".formatted(new String(line, UTF_8), Bytes.crc32c(line, 0, line.length));
+        disk.replace("owner", label.getBytes(UTF_8));
+        disk.replace("owner.copy", label.getBytes(UTF_8));
+        assertThatThrownBy(labelOf("broker-2")::claim).hasMessageContaining("belongs to 'shardlog 1 c1 broker-1'");
+        labelOf("broker-1").claim();
         assertServesOnlyTheFirstBroker();
     }
 
