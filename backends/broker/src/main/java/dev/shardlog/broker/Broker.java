@@ -51,6 +51,7 @@ public final class Broker {
         network.serve(AppendBlocks.class, request -> append(store, receipts, request, false));
         network.serve(StoreInReserve.class, request -> append(store, receipts, request.append(), true));
         network.serve(SealSegment.class, request -> {
+            requireMetadata();
             requireName(request.broker());
             lapses.hear(request.absences());
             return seal(store, receipts, request.segment());
@@ -58,9 +59,17 @@ public final class Broker {
         network.serve(ReadBlocks.class, request -> read(store, request));
         RepairIntake repairs = new RepairIntake(store);
         network.serve(RepairBlocks.class, request -> {
+            requireMetadata();
             requireName(request.broker());
             return repairs.store(request.blocks());
         });
+    }
+
+    /** A broker takes no metadata that lacks what it has seen. The caller may work under such, and mean other segments by the same ids. */
+    private void requireMetadata() {
+        if (registry.version() == 0) {
+            throw Failure.retryable(presence.name() + " waits for the metadata store");
+        }
     }
 
     /** These answers count as one holder's word. An append names an incarnation, and a block that is read names itself. */
@@ -124,6 +133,7 @@ public final class Broker {
     }
 
     private CompletableFuture<ReadBlocks.Joined> read(BlockStore store, ReadBlocks request) {
+        requireMetadata();
         if (isDead(request.segment())) {
             throw CopyReader.gone(request.segment());
         }

@@ -34,6 +34,7 @@ public sealed interface Command
                 CopyCommand,
                 ChainCommand,
                 ConsumerCommand,
+                EraCommand,
                 LayoutCommand,
                 SettingsCommand {
     /** Changes the draft, or throws a {@link Failure}, in which case the draft is dropped. */

@@ -99,8 +99,12 @@ public final class Draft {
     }
 
     public ClusterState finish() {
+        return finishAt(version());
+    }
+
+    ClusterState finishAt(long version) {
         return new ClusterState(
-                version(),
+                version,
                 format,
                 settings,
                 backends == null ? before.backends() : Collections.unmodifiableNavigableMap(backends),

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +39,19 @@ public interface Metadata {
      * two seconds. Calls made close together share one round trip.
      */
     CompletableFuture<ClusterState> sync();
+
+    /**
+     * Completes if the leader's state {@linkplain Eras#includes includes} a committed point. If it does not, the metadata is old:
+     * the leader stops the cluster. This fails transiently then, as it does when no leader answers.
+     */
+    default CompletableFuture<Done> testify(Testimony testimony) {
+        return sync().thenApply(state -> {
+            if (!Eras.includes(state, testimony.seen())) {
+                throw Failure.retryable("the metadata lacks what " + testimony.name() + " has seen");
+            }
+            return Done.DONE;
+        });
+    }
 
     /** Whether a leader has answered lately. A hint only. */
     boolean reachable();

@@ -3,6 +3,8 @@ package dev.shardlog.metadata;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Eras;
+import dev.shardlog.cluster.Testimony;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.cluster.feed.MetadataProtocol.Refusal;
 import dev.shardlog.cluster.feed.MetadataProtocol.Stamp;
@@ -46,6 +48,7 @@ final class Consensus {
 
     private final Loop loop;
     private final Address self;
+    private final long run;
     private final MemberStore store;
     private final Feed feed;
     private final Decider decider;
@@ -75,6 +78,7 @@ final class Consensus {
             MetadataTuning tuning,
             Runnable differs) {
         this.self = seat.self();
+        this.run = runs.own();
         this.store = store;
         this.feed = feed;
         this.decider = new Decider(tuning.release(), tuning.sessionCapacity(), seat.members());
@@ -191,7 +195,13 @@ final class Consensus {
             ahead = feed.ledger();
             store.entriesAfter(machine.applied).forEach(entry -> ahead = ahead.after(entry.decision()));
         }
-        Decider.Ruling ruling = decider.decide(ahead, command, stamp);
+        Testimony dispute = Eras.dispute(ahead.state());
+        if (dispute != null) {
+            return failedFuture(Failure.retryable(self + " waits for " + Witnesses.newerDisk(dispute)));
+        }
+        // A run's number is random, and a run leads each term only once.
+        long era = run + aheadTerm;
+        Decider.Ruling ruling = decider.decide(ahead, era, command, stamp);
         long last = store.tip().index();
         List<CompletableFuture<Ordered<Done>>> replicated = new ArrayList<>(1);
         // Nothing may come between deciding and appending.

@@ -3,6 +3,7 @@ package dev.shardlog.metadata;
 import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.EraCommand;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
@@ -34,7 +35,7 @@ record Decider(Release release, int sessionCapacity, List<Address> voters) {
             @Nullable Refusal refusal) {}
 
     /** Decides a command that will follow {@code before} in the log. Only the leader's own commands have no stamp. */
-    Ruling decide(ReplicatedState before, Command command, @Nullable Stamp stamp) {
+    Ruling decide(ReplicatedState before, long era, Command command, @Nullable Stamp stamp) {
         Sessions sessions = before.sessions();
         if (stamp != null) {
             Sessions.Verdict first = sessions.verdictOf(stamp);
@@ -45,7 +46,7 @@ record Decider(Release release, int sessionCapacity, List<Address> voters) {
         Patch.Step step = null;
         Refusal refusal = null;
         try {
-            step = apply(before.checked(), command);
+            step = apply(before.checked(), era, command);
         } catch (RuntimeException refused) {
             refusal = refusal(command, refused);
         }
@@ -63,15 +64,16 @@ record Decider(Release release, int sessionCapacity, List<Address> voters) {
                 stamp == null ? null : new Sessions.Receipt(stamp, new Sessions.Verdict(refusal), overtaken, forgotten);
         if (step == null && !forgotten.isEmpty()) {
             // The horizon may pass this version, and clients must be able to learn of one beyond it.
-            step = Patch.between(before.checked(), before.state().apply(Command.Put.NOTHING));
+            step = Patch.between(
+                    before.checked(), before.state().apply(new EraCommand.InEra(era, Command.Put.NOTHING)));
         }
         Decision decision = new Decision(step == null ? null : step.patch(), receipt);
         return new Ruling(decision, before.after(decision, step == null ? before.checked() : step.after()), refusal);
     }
 
-    private Patch.Step apply(CheckedState before, Command command) {
+    private Patch.Step apply(CheckedState before, long era, Command command) {
         release.requireAllowed(command, before.state());
-        ClusterState after = before.state().apply(command);
+        ClusterState after = before.state().apply(new EraCommand.InEra(era, command));
         if (after.format() > release.format()) {
             throw Failure.conflict(
                     "the metadata leader knows formats up to " + release.format() + "; upgrade it first");

@@ -2,7 +2,6 @@ package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.feed.MetadataProtocol.Delta;
-import dev.shardlog.cluster.feed.MetadataProtocol.Seen;
 import dev.shardlog.cluster.feed.Patch;
 import dev.shardlog.cluster.feed.RecentPatches;
 import dev.shardlog.runtime.Loop;
@@ -38,12 +37,6 @@ final class Feed {
     void install(ReplicatedState snapshot) {
         ledger = snapshot;
         recent.skipTo(snapshot.state().version());
-    }
-
-    /** Whether a node has seen another state under one of the latest versions. */
-    boolean differsFrom(Seen seen) {
-        Patch own = recent.at(seen.version());
-        return own != null && own.checksum() != seen.checksum();
     }
 
     Delta since(long version) {

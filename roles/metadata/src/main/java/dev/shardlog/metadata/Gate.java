@@ -3,9 +3,11 @@ package dev.shardlog.metadata;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Eras;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.feed.MetadataProtocol.Testimony;
+import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.Testimony;
 import dev.shardlog.cluster.feed.Transfers;
 import dev.shardlog.cluster.feed.Transfers.Piece;
 import dev.shardlog.metadata.Witnesses.Need;
@@ -75,6 +77,7 @@ final class Gate {
      * @param forgetful whether it knows that it lacks something: its disk is empty or damaged
      * @param had where the log of a damaged disk ended, if that is known
      * @param expected how many members its state expects, which stands in for a seat that it has not stored yet
+     * @param dispute what has proved its disk old. Such a disk counts as empty, since its terms may outrank the right ones
      */
     record Standing(
             long run,
@@ -84,7 +87,8 @@ final class Gate {
             Image.@Nullable Tip had,
             boolean leads,
             Image.@Nullable Seat seat,
-            int expected) {}
+            int expected,
+            @Nullable Testimony dispute) {}
 
     private final Loop loop;
     private final Network network;
@@ -102,12 +106,12 @@ final class Gate {
     private final GrowingTimeout handOverTimeout;
     private final long openedNs;
 
-    private final Witnesses witnesses;
+    private final Witnesses witnesses = new Witnesses();
     /** The stored image, or a better one that has been copied without a barrier. */
     private Image held;
 
     private ClusterState heldState;
-    private Map<Long, Long> heldChecksums;
+
     private Address source;
     private boolean copying;
     private boolean barrierFailed;
@@ -116,14 +120,13 @@ final class Gate {
             Loop loop,
             Network network,
             Runs runs,
-            Witnesses witnesses,
             Address self,
             List<Address> members,
             StoreFormat.Contents disk,
             Release release) {
         this.release = release;
         this.runs = runs;
-        this.witnesses = witnesses;
+
         this.loop = loop;
         this.network = network;
         this.self = self;
@@ -131,24 +134,25 @@ final class Gate {
         this.handOverTimeout = new GrowingTimeout(loop, loop.timings().dial(), LONGEST_HANDOVER);
         this.openedNs = loop.awakeNs();
         this.source = self;
-        this.stored = disk.image();
+        this.storedState = disk.image().latest();
+        Testimony dispute = Eras.dispute(storedState);
+        this.stored = dispute == null ? disk.image() : disk.image().emptied();
         boolean forgetful = disk.damaged() || stored.tip().index() == 0;
-        this.storedState = stored.latest();
         this.held = stored;
-        this.heldState = storedState;
-        this.heldChecksums = stored.checksums();
+        this.heldState = dispute == null ? storedState : ClusterState.UNCREATED;
         StoreFormat.Mark whole = disk.whole();
-        standings.put(
+        note(
                 self,
                 new Standing(
                         runs.own(),
                         Math.max(stored.term(), whole == null ? 0 : whole.term()),
                         stored.tip(),
                         forgetful,
-                        whole == null ? null : whole.tip(),
+                        whole == null || dispute != null ? null : whole.tip(),
                         false,
                         stored.seat(),
-                        storedState.settings().expected(Role.METADATA).size()));
+                        storedState.settings().expected(Role.METADATA).size(),
+                        dispute));
         loop.execute(this::survey);
         loop.schedule(QUIET_FOR, () -> {
             if (!passed.isDone()) {
@@ -169,11 +173,6 @@ final class Gate {
     /** The state after all that the disk holds, committed or not. */
     ClusterState storedState() {
         return storedState;
-    }
-
-    /** Where the best log ends that it has found without a leader. */
-    long heldVersion() {
-        return heldState.version();
     }
 
     Standing standing() {
@@ -224,7 +223,7 @@ final class Gate {
                                 loop.timings().dial()),
                         standing -> {
                             asked.remove(member);
-                            standings.put(member, standing);
+                            note(member, standing);
                             runs.met(member, standing.run());
                             if (!standing.forgetful()) {
                                 lost.remove(member); // It has come back, perhaps with the last copy of a command.
@@ -239,6 +238,13 @@ final class Gate {
         }
         tryToPass();
         loop.schedule(ROUND, this::survey);
+    }
+
+    private void note(Address member, Standing standing) {
+        standings.put(member, standing);
+        if (standing.dispute() != null) {
+            witnesses.hear(standing.dispute(), false);
+        }
     }
 
     private void tryToPass() {
@@ -267,17 +273,21 @@ final class Gate {
     private void copy(Address from, boolean barrier) {
         source = from;
         copying = true;
+        List<Seen> told = witnesses.told();
         Transfers.Source member = Transfers.Source.at(network, from, handOverTimeout);
         loop.when(
                 member.ask(new HandOver(barrier)).thenCompose(first -> ImagePieces.fetch(member, first, release)),
                 image -> {
                     copying = false;
                     if (barrier) {
-                        pass(image);
+                        // Otherwise that leader is of an old history, and stops when it hears the same nodes.
+                        ClusterState leaders = image.latest();
+                        if (told.stream().allMatch(seen -> Eras.includes(leaders, seen))) {
+                            pass(image);
+                        }
                     } else if (obstacle() == null && isBest(image)) {
                         held = image;
                         heldState = image.latest();
-                        heldChecksums = image.checksums();
                         passUnlessDoubted();
                     }
                 },
@@ -297,7 +307,7 @@ final class Gate {
 
     /** Why the best of the members' logs may not be the latest, or null. */
     private @Nullable String doubt() {
-        String objection = witnesses.objection(heldState, heldChecksums);
+        String objection = witnesses.objection(heldState);
         if (objection != null) {
             return objection;
         }
@@ -317,7 +327,7 @@ final class Gate {
     private Need need() {
         return !leftOutBeyondMargin().isEmpty()
                 ? Need.EVERY_RUNNING_NODE
-                : members.size() == 1 ? Need.OTHER_HOSTS : Need.ANY_NODE;
+                : members.size() == 1 ? Need.EVERY_NODE : Need.ANY_NODE;
     }
 
     /** The members of an earlier list that are not heard, if they and one bad disk could be all that hold a command. */
@@ -371,7 +381,10 @@ final class Gate {
                 .toList();
         if (stored.tip().index() == 0
                 && counted.stream().allMatch(member -> standingOf(member).tip().index() == 0)) {
-            return "a member that holds the cluster: every disk is empty or unreadable";
+            Testimony dispute = standing().dispute();
+            return dispute == null
+                    ? "a member that holds the cluster: every disk is empty or unreadable"
+                    : Witnesses.newerDisk(dispute);
         }
         // In term 1 no leader has been elected, so there is nothing to forget: it is a new cluster.
         if (forgetful.size() > members.size() / 2 && (highestTerm() > 1 || counted.equals(forgetful))) {

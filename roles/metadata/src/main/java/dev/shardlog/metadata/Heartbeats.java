@@ -1,8 +1,8 @@
 package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
-import dev.shardlog.cluster.feed.MetadataProtocol.Seen;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;

@@ -6,10 +6,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.feed.Patch;
 import dev.shardlog.runtime.Address;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,12 +76,9 @@ record Image(int term, @Nullable Seat seat, Snapshot snapshot, List<Entry> entri
         return snapshot.after(entries).ledger().state();
     }
 
-    /** The checksum of each version that an entry makes. */
-    Map<Long, Long> checksums() {
-        return entries.stream()
-                .map(entry -> entry.decision().patch())
-                .filter(Objects::nonNull)
-                .collect(Collectors.toMap(Patch::version, Patch::checksum));
+    /** With no log, but the same term and seat. */
+    Image emptied() {
+        return new Image(term, seat, EMPTY.snapshot, List.of());
     }
 
     Image takenBy(Seat taker, int leastTerm) {

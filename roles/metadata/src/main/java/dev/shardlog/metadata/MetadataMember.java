@@ -1,13 +1,14 @@
 package dev.shardlog.metadata;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Eras;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Testimony;
 import dev.shardlog.cluster.client.DifferenceReport;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.cluster.feed.MetadataProtocol.AskList;
@@ -25,9 +26,8 @@ import dev.shardlog.cluster.feed.MetadataProtocol.MemberList;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.feed.MetadataProtocol.Outcome;
 import dev.shardlog.cluster.feed.MetadataProtocol.ProbeMember;
-import dev.shardlog.cluster.feed.MetadataProtocol.Seen;
 import dev.shardlog.cluster.feed.MetadataProtocol.SyncState;
-import dev.shardlog.cluster.feed.MetadataProtocol.Testimony;
+import dev.shardlog.cluster.feed.MetadataProtocol.Testify;
 import dev.shardlog.cluster.feed.StatePieces;
 import dev.shardlog.cluster.feed.Transfers;
 import dev.shardlog.metadata.Gate.HandOver;
@@ -46,7 +46,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,6 +61,7 @@ public final class MetadataMember {
             ScopedLoop loop,
             MemberStore store,
             Consensus consensus,
+            Disputes disputes,
             Heartbeats heartbeats,
             FailureDetector detector,
             Fitness fitness) {}
@@ -80,12 +80,9 @@ public final class MetadataMember {
     private final Transfers transfers;
     private final Worker diskWorker;
     private final DifferenceReport difference;
-    /** The nodes that came after a lone member had passed its gate, and had seen what it lacks. */
-    private final Set<String> contradicting = new HashSet<>();
 
     private @Nullable Gate gate;
     private @Nullable Running running;
-    private long versionAtGate;
 
     /**
      * Reads the disk and starts. Call it on the loop.
@@ -138,21 +135,30 @@ public final class MetadataMember {
 
     /** What the node's heartbeats should say. */
     public Condition condition() {
-        String reason = gate != null
-                ? gate.waitingFor()
-                : running().consensus().knowsLeader() ? "" : "a leader, which needs a majority of " + members;
+
         List<String> problems = new ArrayList<>(difference.problems());
         if (running != null && running.store().isDamaged()) {
             problems.add("its file " + MemberStore.FILE + " is damaged, and is being written again");
         }
         return new Condition(
-                reason,
+                waitingFor(),
                 Map.of(
                         "mended_files",
                         running == null ? 0 : running.store().mends(),
                         Condition.DOWN_AFTER_MILLIS,
                         loop.timings().patientSilence().toMillis()),
                 problems);
+    }
+
+    private String waitingFor() {
+        if (gate != null) {
+            return gate.waitingFor();
+        }
+        Testimony dispute = Eras.dispute(feed.state());
+        if (dispute != null) {
+            return Witnesses.newerDisk(dispute);
+        }
+        return running().consensus().knowsLeader() ? "" : "a leader, which needs a majority of " + members;
     }
 
     /** The state that this member has applied. */
@@ -168,14 +174,8 @@ public final class MetadataMember {
     private void openGate() {
         try {
             gate = new Gate(
-                    loop,
-                    network,
-                    runs,
-                    new Witnesses(self, contradicting),
-                    self,
-                    members,
-                    MemberStore.read(disk, tuning.release()),
-                    tuning.release());
+                    loop, network, runs, self, members, MemberStore.read(disk, tuning.release()), tuning.release());
+
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
@@ -211,10 +211,11 @@ public final class MetadataMember {
                     scope,
                     store,
                     consensus,
+                    new Disputes(scope, consensus, feed),
                     heartbeats,
                     detector,
                     new Fitness(scope, network, consensus, feed, heartbeats));
-            versionAtGate = requireNonNull(gate).heldVersion();
+
             gate = null;
             scrubLater(running);
         } catch (IOException fatal) {
@@ -260,12 +261,23 @@ public final class MetadataMember {
                 throw Failure.invalid("it lists other members: " + members);
             }
             runs.met(survey.from(), survey.run());
+            if (isDisputed()) {
+                returnToGate(); // The caller may have the right disk, which this log could outvote.
+            }
             if (gate != null) {
                 return completedFuture(gate.standing());
             }
             MemberStore store = running().store();
             return completedFuture(new Standing(
-                    runs.own(), store.term(), store.tip(), false, null, leads(), new Image.Seat(members, self), 0));
+                    runs.own(),
+                    store.term(),
+                    store.tip(),
+                    false,
+                    null,
+                    leads(),
+                    new Image.Seat(members, self),
+                    0,
+                    null));
         });
         network.serve(
                 HandOver.class,
@@ -325,19 +337,19 @@ public final class MetadataMember {
                 CommitCommand.class,
                 (parts, request) -> parts.consensus()
                         .commit(request.command(), request.stamp())
-                        .thenApply(refusal ->
-                                new Outcome(feed.since(request.since()).ledBy(self), refusal.orElse(null))));
+                        .thenApply(refusal -> new Outcome(answerSince(request.since()), refusal.orElse(null))));
         SharedRead<Done> own = new SharedRead<>(loop, () -> leader().consensus().read());
         SharedRead<Delta> leaders = new SharedRead<>(
                 loop, () -> running().consensus().forward(new SyncState(MetadataProtocol.VERSION_ONLY)));
         network.serve(SyncState.class, request -> {
             if (self.equals(knownLeader())) {
-                return own.join().thenApply(read -> feed.since(request.since()).ledBy(self));
+                return own.join().thenApply(read -> answerSince(request.since()));
             }
             return request.since() == MetadataProtocol.VERSION_ONLY
                     ? leaders.join()
                     : running().consensus().forward(request);
         });
+        serveAsLeader(Testify.class, (parts, request) -> parts.disputes().judge(request.testimony()));
         serveAsLeader(
                 ListConditions.class,
                 (parts, request) -> completedFuture(
@@ -345,11 +357,16 @@ public final class MetadataMember {
         network.serve(NodeHeartbeat.class, beat -> {
             hear(new Testimony(beat.name(), beat.seen()));
             running().detector().heard(beat);
-            return completedFuture(new Delta(feed.state().version(), List.of(), knownLeader()));
+            return completedFuture(new Delta(feed.state().version(), List.of(), knownLeader(), 0));
         });
         network.serve(FollowCommands.class, request -> {
-            hear(request.testimony());
+            Testimony testimony = request.testimony();
+            hear(testimony);
             var _ = knownLeader();
+            // The nodes of a disputed history still follow it, to learn that it has ended.
+            if (isDisputed() && testimony != null && !Eras.includes(feed.state(), testimony.seen())) {
+                throw waiting();
+            }
             return feed.poll(request.since());
         });
         network.serve(FetchState.class, request -> {
@@ -360,18 +377,24 @@ public final class MetadataMember {
         });
     }
 
-    private void hear(@Nullable Testimony testimony) {
-        if (testimony == null) {
+    /** Takes a node's word. Give it that of the member's own node at once, so that no leader of an older history replaces its disk. */
+    public void hear(@Nullable Testimony testimony) {
+        if (testimony == null || isDisputed()) {
             return;
         }
-        Seen seen = testimony.seen();
         if (gate != null) {
             gate.hear(testimony);
-        } else if (members.size() == 1
-                && (seen.version() > Math.max(versionAtGate, feed.state().version()) || feed.differsFrom(seen))) {
-            contradicting.add(testimony.name());
-            returnToGate();
+        } else {
+            running().disputes().hear(testimony);
         }
+    }
+
+    private boolean isDisputed() {
+        return Eras.dispute(feed.state()) != null;
+    }
+
+    private Delta answerSince(long version) {
+        return feed.since(version).ledBy(self, Eras.seen(feed.state()).era());
     }
 
     /** A follower passes such a request on. */
@@ -405,6 +428,9 @@ public final class MetadataMember {
 
     private Running leader() {
         Running parts = running();
+        if (isDisputed()) {
+            throw waiting();
+        }
         if (!parts.consensus().leads()) {
             throw parts.consensus().knowsLeader() ? Failure.retryable(self + " is not the leader") : waiting();
         }

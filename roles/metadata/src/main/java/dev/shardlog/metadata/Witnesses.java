@@ -1,19 +1,18 @@
 package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Eras;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.feed.MetadataProtocol.Seen;
-import dev.shardlog.cluster.feed.MetadataProtocol.Testimony;
+import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.Testimony;
 import dev.shardlog.loglet.Registry.Liveness;
-import dev.shardlog.runtime.Address;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,30 +22,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class Witnesses {
     private static final int MAX_NAMED = 8;
+    private static final String NEWER_DISK =
+            "a newer disk, or 'shardlog recover': the metadata here lacks commands that have been seen by ";
 
     /** Who has to be heard before a log is taken. One that has seen more objects in any case. */
     enum Need {
         ANY_NODE,
-        /**
-         * Half of them, and all that were up on other hosts: any that answer first may have been down for as long as the
-         * disk is old.
-         */
-        OTHER_HOSTS,
         /** And at least half of all. */
-        EVERY_RUNNING_NODE
+        EVERY_RUNNING_NODE,
+        /** Those that were down too: any that answer first may be as old as the disk. */
+        EVERY_NODE
     }
 
-    private final Address member;
     private final Map<String, Seen> seen = new TreeMap<>();
-    private final Set<String> contradicting;
+
     private final Set<String> heard = new HashSet<>();
     private final Set<String> lost = new HashSet<>();
-
-    /** @param contradicting the nodes that have already proved this member's log old */
-    Witnesses(Address member, Set<String> contradicting) {
-        this.member = member;
-        this.contradicting = Set.copyOf(contradicting);
-    }
 
     /** @param isFinal whether no earlier store can still commit, so that the node will see no more */
     void hear(Testimony testimony, boolean isFinal) {
@@ -56,23 +47,24 @@ final class Witnesses {
         }
     }
 
-    /**
-     * What to wait for because nodes have seen what a log lacks; or null.
-     *
-     * @param checksums of its latest versions
-     */
+    /** The furthest point that each node has told of so far. */
+    List<Seen> told() {
+        return List.copyOf(seen.values());
+    }
+
+    /** What to wait for because nodes have seen what a state lacks; or null. */
     @Nullable
-    String objection(ClusterState state, Map<Long, Long> checksums) {
-        Set<String> ahead = new TreeSet<>(contradicting);
-        seen.forEach((node, its) -> {
-            if (its.version() > state.version()
-                    || checksums.getOrDefault(its.version(), its.checksum()) != its.checksum()) {
-                ahead.add(node);
-            }
-        });
-        return ahead.isEmpty()
-                ? null
-                : "a newer disk: the metadata here lacks commands that have been seen by " + some(List.copyOf(ahead));
+    String objection(ClusterState state) {
+        List<String> ahead = seen.entrySet().stream()
+                .filter(node -> !Eras.includes(state, node.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        return ahead.isEmpty() ? null : NEWER_DISK + some(ahead);
+    }
+
+    /** What a disputed store waits for. */
+    static String newerDisk(Testimony dispute) {
+        return NEWER_DISK + dispute.name();
     }
 
     /** Goes on without a node's word. Returns false, and does not, unless it is one that has said nothing. */
@@ -107,37 +99,31 @@ final class Witnesses {
                     .toList();
             return expected.isEmpty() || expected.stream().anyMatch(heard::contains) ? null : "any other node";
         }
-        if (need != Need.EVERY_RUNNING_NODE && nodes.stream().anyMatch(Witnesses::storesData)) {
-            // The other roles may start on a new disk each time. Then they have not forgotten by a fault, and prove
-            // nothing.
-            nodes = nodes.stream()
-                    .filter(node -> storesData(node)
-                            || !heard.contains(node.name())
-                            || seen.getOrDefault(node.name(), Seen.NOTHING).version() > 0)
-                    .toList();
-        }
         if (need == Need.ANY_NODE) {
-            return nodes.stream().map(Member::name).anyMatch(heard::contains) ? null : "any other node";
+            boolean someStoreData = nodes.stream().anyMatch(Witnesses::storesData);
+            return nodes.stream().anyMatch(node -> heard.contains(node.name()) && (!someStoreData || remembers(node)))
+                    ? null
+                    : "any other node";
         }
-        // Those on this member's host may share its disk, and be just as old.
-        List<Member> apart = nodes.stream()
-                .filter(node -> !node.address().host().equals(member.host()))
-                .toList();
-        List<Member> voters = apart.isEmpty() ? nodes : apart;
         List<Member> silent =
                 nodes.stream().filter(node -> !heard.contains(node.name())).toList();
-        List<String> running = silent.stream()
-                .filter(node -> node.up() && (need == Need.EVERY_RUNNING_NODE || apart.contains(node)))
+
+        List<String> required = silent.stream()
+                .filter(node -> node.up() || need == Need.EVERY_NODE)
                 .map(Member::name)
                 .toList();
-        if (!running.isEmpty()) {
-            return some(running);
+        if (!required.isEmpty()) {
+            return some(required);
         }
-        silent = silent.stream().filter(voters::contains).toList();
-        int lacking = silent.size() - voters.size() / 2;
+        int lacking = silent.size() - nodes.size() / 2;
         return lacking > 0
                 ? lacking + " of " + some(silent.stream().map(Member::name).toList())
                 : null;
+    }
+
+    /** The other roles may start on a new disk each time. Then they have not forgotten by a fault, and prove nothing. */
+    private boolean remembers(Member node) {
+        return storesData(node) || seen.getOrDefault(node.name(), Seen.NOTHING).version() > 0;
     }
 
     private static boolean storesData(Member node) {

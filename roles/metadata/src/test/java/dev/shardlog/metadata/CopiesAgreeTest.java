@@ -74,7 +74,7 @@ final class CopiesAgreeTest {
         put("later");
         rig.settle();
         ClusterState state = rig.world.await(rig.client().sync());
-        assertThat(state.values().values()).hasSize(3).allMatch(stored -> stored.bytes()[0] == 1);
+        assertThat(Rig.valuesPut(state).values()).hasSize(3).allMatch(stored -> stored.bytes()[0] == 1);
         assertThat(rig.members).allMatch(each -> each.state().equals(state));
     }
 }

@@ -186,7 +186,7 @@ final class MetadataClientTest {
         }
         rig.start(rig.follower(1), rig.emptyDisk());
         rig.settle();
-        assertThat(rig.world.await(rig.client().sync()).values()).hasSize(17);
+        assertThat(Rig.valuesPut(rig.world.await(rig.client().sync()))).hasSize(17);
     }
 
     @Test

@@ -1,14 +1,16 @@
 package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.Settings;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.Testimony;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.cluster.feed.MetadataProtocol.FollowCommands;
-import dev.shardlog.cluster.feed.MetadataProtocol.Seen;
-import dev.shardlog.cluster.feed.MetadataProtocol.Testimony;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
@@ -16,6 +18,7 @@ import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -155,6 +158,13 @@ final class Rig {
     /** Commits the fences {@code from} to {@code to} exclusive, which serve as writes that are easy to count. */
     void write(MetadataClient client, long from, long to) {
         LongStream.range(from, to).forEach(fence -> world.await(client.commit(new MemberCommand.Fence(fence))));
+    }
+
+    /** A state's values, without the list of eras that the leader keeps among them. */
+    static Map<String, Stored> valuesPut(ClusterState state) {
+        Map<String, Stored> values = new TreeMap<>(state.values());
+        values.remove("eras");
+        return values;
     }
 
     /** How many writes a new client finds. */

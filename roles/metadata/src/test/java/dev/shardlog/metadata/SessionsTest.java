@@ -92,7 +92,7 @@ final class SessionsTest {
         rig.all().forEach(member -> rig.start(member, member == 0 ? rig.emptyDisk() : rig.nodes[member].disk()));
         rig.settle();
         assertThat(lateCopy()).as("the first outcome").isNull();
-        assertThat(state().values()).isEmpty();
+        assertThat(Rig.valuesPut(state())).isEmpty();
     }
 
     @Test
@@ -101,7 +101,7 @@ final class SessionsTest {
         assertThatThrownBy(() -> commit(client, create("token"))).hasMessage("'token' has changed");
         commit(other, remove("token"));
         assertThat(requireNonNull(lateCopy()).message()).isEqualTo("'token' has changed");
-        assertThat(state().values()).isEmpty();
+        assertThat(Rig.valuesPut(state())).isEmpty();
     }
 
     @Test
@@ -111,7 +111,7 @@ final class SessionsTest {
         rig.runMillis(3000);
         rig.nodes[rig.leader()].kill();
         unheard.lift();
-        assertThat(rig.world.await(created).values()).containsOnlyKeys("index");
+        assertThat(Rig.valuesPut(rig.world.await(created))).containsOnlyKeys("index");
         assertThat(state().version()).isEqualTo(2);
     }
 
@@ -125,7 +125,7 @@ final class SessionsTest {
         assertThat(requireNonNull(lateCopy()).kind()).isEqualTo(Failure.Kind.UNKNOWN);
         commit(client, create("next"));
         assertThat(requireNonNull(lateCopy()).kind()).isEqualTo(Failure.Kind.UNKNOWN);
-        assertThat(state().values()).containsOnlyKeys("next");
+        assertThat(Rig.valuesPut(state())).containsOnlyKeys("next");
     }
 
     @Test
@@ -143,7 +143,7 @@ final class SessionsTest {
         giveUpOn(create("token"));
         commit(client, remove("token"));
         assertThat(lateCopy()).isNotNull();
-        assertThat(state().values()).isEmpty();
+        assertThat(Rig.valuesPut(state())).isEmpty();
     }
 
     @Test
@@ -186,7 +186,7 @@ final class SessionsTest {
         ClusterState state = roomy.world.await(operator.commit(order("token", create("token"))));
         assertThat(state.backend("objects").excluded()).isTrue();
         assertThat(state.consumers()).containsOnlyKeys("reader");
-        assertThat(state.values()).containsOnlyKeys("token");
+        assertThat(Rig.valuesPut(state)).containsOnlyKeys("token");
     }
 
     @Test
@@ -203,7 +203,7 @@ final class SessionsTest {
                     assertThat(requireNonNull(lateCopy()).overtaken()).isTrue();
                 });
         assertThat(state().consumers()).isEmpty();
-        assertThat(state().values()).isEmpty();
+        assertThat(Rig.valuesPut(state())).isEmpty();
     }
 
     @Test

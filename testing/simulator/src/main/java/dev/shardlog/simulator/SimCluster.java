@@ -8,12 +8,12 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.cluster.client.SeenVersion;
-import dev.shardlog.cluster.feed.MetadataProtocol.Seen;
 import dev.shardlog.gateway.Gateway;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry;
@@ -27,13 +27,11 @@ import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -222,8 +220,7 @@ public final class SimCluster {
         Member self = new Member(name, role, zoneOf(name), backend, addressOf(name), "", 0, Registry.Liveness.UP);
         MetadataClient metadata = process.metadata();
         metadata.testifyAs(name, seenVersions.getOrDefault(name, Seen.NOTHING));
-        metadata.onChange(() -> seenVersions.merge(
-                name, metadata.seen(), BinaryOperator.maxBy(Comparator.comparingLong(Seen::version))));
+        metadata.onChange(() -> seenVersions.put(name, metadata.seen()));
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members));
@@ -242,6 +239,11 @@ public final class SimCluster {
     /** Loses a node's {@link SeenVersion}, which otherwise outlives every fault here. */
     public void forgetSeenVersion(String name) {
         seenVersions.remove(name);
+    }
+
+    /** Gives a node that does not run the {@link SeenVersion} of an old disk. */
+    public void rewindSeenVersion(String name, Seen old) {
+        seenVersions.put(name, old);
     }
 
     /** Takes the runbook's steps for going on from an old disk of a lone metadata member. */

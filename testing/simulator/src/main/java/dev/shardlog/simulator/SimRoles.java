@@ -73,6 +73,7 @@ final class SimRoles {
 
     MetadataMember startMetadata(List<Address> members) {
         MetadataMember member = new MetadataMember(node, network, node.disk(), node.address(), members, METADATA);
+        member.hear(metadata.testimony());
         node.every(node.timings().heartbeat(), () -> presence.report(member.condition()));
         return member;
     }

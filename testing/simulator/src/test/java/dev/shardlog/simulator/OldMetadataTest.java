@@ -4,10 +4,9 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.client.MetadataClient;
-import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
@@ -18,7 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -139,19 +137,6 @@ final class OldMetadataTest {
     }
 
     @Test
-    @KnownBug(id = "loss-25", failsWith = "two nodes differ")
-    void twoOldDisksWaitAlthoughTheFirstNodeToStartKnowsNothing() {
-        Scene scene = withMembers(3);
-        Runnable startMembers = twoOldDisksAndALaggard(scene);
-        others(scene).forEach(name -> scene.cluster.node(name).kill());
-        scene.cluster.forgetSeenVersion("broker-1");
-        scene.cluster.reboot("broker-1");
-        startMembers.run();
-
-        assertWaits(scene, "to confirm that no later metadata has been seen");
-    }
-
-    @Test
     void twoOldDisksAndALaggardWaitForAWitness() {
         Scene scene = withMembers(3);
         Runnable startMembers = twoOldDisksAndALaggard(scene);
@@ -171,7 +156,7 @@ final class OldMetadataTest {
         scene.cluster.relistMembers(List.of("metadata-3"), 1);
         SimNode restarted = scene.world.start("restarted");
         MetadataClient client = new MetadataClient(restarted, restarted.network(), List.of(World.addressOf(FIRST)));
-        client.testifyAs("broker-1", MetadataProtocol.Seen.NOTHING);
+        client.testifyAs("broker-1", Seen.NOTHING);
 
         scene.until("the store answers", () -> client.state().isCreated());
     }
@@ -228,32 +213,6 @@ final class OldMetadataTest {
         }
         scene.switchTo(OBJECTS);
         assertThat(scene.call(0).await().position()).isEqualTo(1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aWitnessThatComesLateStopsALoneMember(boolean storeHasOvertakenIt) {
-        World world = new World(1);
-        SimCluster cluster = new SimCluster(world, new SimCluster.Shape(1, 1, 1, 2, 3, 1), BROKERS);
-        cluster.awaitGreen();
-        cluster.node("broker-1").kill();
-        world.runFor(Duration.ofSeconds(3));
-        SimDisk old = cluster.node(FIRST).disk().copy();
-        cluster.reboot("broker-1");
-        cluster.awaitGreen();
-        commit(cluster, 0, 20);
-        cluster.names().forEach(name -> cluster.node(name).kill());
-        List<String> early = List.of("broker-2", "broker-3", "coordinator-1", "object-log-1", "writer-1", "writer-2");
-        early.forEach(cluster::forgetSeenVersion);
-        cluster.forgetSeenVersion(FIRST);
-        cluster.start(FIRST, old);
-        early.forEach(cluster::reboot);
-        world.runFor(Duration.ofSeconds(2));
-        commit(cluster, 100, storeHasOvertakenIt ? 120 : 101);
-
-        cluster.reboot("broker-1");
-        world.runFor(Duration.ofSeconds(5));
-        assertThat(cluster.condition(FIRST).waitingFor()).contains("a newer disk", "broker-1");
     }
 
     @Test
@@ -343,12 +302,5 @@ final class OldMetadataTest {
         writes.kill();
         world.await(clients.order(BROKERS, clients.allShards()));
         world.runFor(Duration.ofSeconds(30));
-    }
-
-    private static void commit(SimCluster cluster, long from, long to) {
-        MetadataClient client = cluster.process("coordinator-1").metadata();
-        LongStream.range(from, to)
-                .forEach(fence -> cluster.world().await(client.commit(new MemberCommand.Fence(fence))));
-        cluster.world().runFor(Duration.ofMillis(100));
     }
 }

@@ -153,8 +153,7 @@ public final class Membership implements Presence {
             long ageNs = Math.max(
                     0, sinceAnswerNs - loop.timings().overdueHeartbeat().toNanos());
             loop.when(
-                    metadata.heartbeat(
-                            member, new NodeHeartbeat(name(), incarnation(), said, ageNs, metadata.toTestify())),
+                    metadata.heartbeat(member, new NodeHeartbeat(name(), incarnation(), said, ageNs, metadata.seen())),
                     done -> answeredNs.put(member, loop.awakeNs()),
                     failure -> {
                         if (failure.kind() == Failure.Kind.RETRYABLE) {

@@ -3,13 +3,15 @@ package dev.shardlog.cluster.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Eras;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.Testimony;
 import dev.shardlog.cluster.client.MemberSeeker.Served;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.cluster.feed.MetadataProtocol.AskList;
@@ -26,9 +28,7 @@ import dev.shardlog.cluster.feed.MetadataProtocol.Outcome;
 import dev.shardlog.cluster.feed.MetadataProtocol.ProbeMember;
 import dev.shardlog.cluster.feed.MetadataProtocol.Refusal;
 import dev.shardlog.cluster.feed.MetadataProtocol.RelayCommands;
-import dev.shardlog.cluster.feed.MetadataProtocol.Seen;
 import dev.shardlog.cluster.feed.MetadataProtocol.SyncState;
-import dev.shardlog.cluster.feed.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.feed.StatePieces;
 import dev.shardlog.cluster.feed.Transfers;
 import dev.shardlog.runtime.Address;
@@ -76,15 +76,13 @@ public final class MetadataClient implements Metadata {
     private final Release release;
     private final ClientSession session;
     private final StateCopy copy;
+    private final Witness witness;
     private final ClusterClock clock;
     private final @Nullable MetadataClient sibling;
     private volatile @Nullable Address relay;
     private long avoidsRelayUntilNs;
     private String name = "";
-    /** What this node's earlier runs have seen. It is told until a member has heard it, and has answered. */
-    private @Nullable Testimony earlier;
 
-    private boolean earlierHeard;
     private Map<String, Member> listed = Map.of();
     private volatile boolean reachable;
     private long answeredNs;
@@ -105,6 +103,7 @@ public final class MetadataClient implements Metadata {
     /** For another loop of the process that runs {@code sibling}, whose states it takes over instead of following. */
     public MetadataClient(Loop loop, Network network, MetadataClient sibling) {
         this(loop, network, sibling.configured, sibling.release, sibling);
+        Optional.ofNullable(sibling.testimony()).ifPresent(witness::startFrom);
         Runnable pass = () -> loop.execute(() -> copy.install(sibling.copy.checked()));
         sibling.loop.execute(() -> {
             sibling.onChange(pass);
@@ -131,6 +130,7 @@ public final class MetadataClient implements Metadata {
         this.release = release;
         this.session = new ClientSession(loop);
         this.copy = new StateCopy(loop, release);
+        this.witness = new Witness(loop, seeker, copy);
         this.clock = sibling == null ? new ClusterClock(loop, network, this::state) : sibling.clock;
         copy.onChange(this::noticeMembers);
         loop.every(
@@ -173,7 +173,7 @@ public final class MetadataClient implements Metadata {
                         return loop.within(
                                         patience,
                                         "fetching the metadata",
-                                        reach(new Served<>(served.member(), outcome.delta()), since))
+                                        confirm(new Served<>(served.member(), outcome.delta()), since, seen.version()))
                                 .thenCompose(now ->
                                         refusal == null ? completedFuture(now) : failedFuture(refusal.failure()));
                     });
@@ -297,7 +297,6 @@ public final class MetadataClient implements Metadata {
     /** If the answer shows a version that the feed does not bring at once, it is fetched from that member. */
     CompletableFuture<Done> heartbeat(Address member, NodeHeartbeat beat) {
         return seeker.ping(member, beat).thenApply(delta -> {
-            earlierHeard = true;
             noteAnswer(delta);
             if (delta.version() > state().version()) {
                 loop.detach(awaitFeed(delta.version(), () -> catchUp(member, delta.version(), false)));
@@ -306,20 +305,27 @@ public final class MetadataClient implements Metadata {
         });
     }
 
-    /** Tells the members, from the first request on, what this node has seen. Call it in the task that constructs this client. */
+    /**
+     * Tells the members, from the first request on, what this node has seen, and takes no state that lacks it. Call it in the
+     * task that constructs this client.
+     */
     public void testifyAs(String node, Seen byEarlierRuns) {
-        earlier = new Testimony(node, byEarlierRuns);
+        witness.startFrom(new Testimony(node, byEarlierRuns));
     }
 
-    /** The version that this copy is at. */
+    /** What the metadata must include for this node to work under it. */
     public Seen seen() {
-        CheckedState checked = copy.checked();
-        return new Seen(checked.version(), checked.checksum());
+        return witness.seen();
     }
 
-    /** Of the two, the one that no member may have checked yet. */
-    Seen toTestify() {
-        return earlier == null || earlierHeard || earlier.seen().equals(Seen.NOTHING) ? seen() : earlier.seen();
+    /** Null in a process that is no node. */
+    public @Nullable Testimony testimony() {
+        return witness.testimony();
+    }
+
+    @Override
+    public CompletableFuture<Done> testify(Testimony testimony) {
+        return witness.testify(testimony);
     }
 
     private <R, T> CompletableFuture<Map<Address, T>> askAll(Request<R> request, Function<R, T> read, T ifSilent) {
@@ -350,6 +356,7 @@ public final class MetadataClient implements Metadata {
         }
         nextSync = null;
         syncRounds++;
+        long known = state().version();
         long since = since();
         // The gateways of a large cluster read more often than one member could answer, so they spread over all.
         CompletableFuture<Served<Delta>> read = sibling != null && since == MetadataProtocol.VERSION_ONLY
@@ -363,7 +370,7 @@ public final class MetadataClient implements Metadata {
                                 syncRound.request();
                             }
                         })
-                        .thenCompose(delta -> reach(delta, since)),
+                        .thenCompose(delta -> confirm(delta, since, known)),
                 round::complete,
                 round::completeExceptionally);
     }
@@ -372,9 +379,7 @@ public final class MetadataClient implements Metadata {
         Address from = trustedRelay();
         if (from == null) {
             loop.when(
-                    seeker.poll(new FollowCommands(
-                                    state().version(),
-                                    earlier == null ? null : new Testimony(earlier.name(), toTestify())))
+                    seeker.poll(new FollowCommands(state().version(), testimony()))
                             .thenCompose(this::absorb),
                     now -> follow(),
                     failure -> {
@@ -427,6 +432,17 @@ public final class MetadataClient implements Metadata {
     /** The version after which the leader's answer should carry the patches. */
     private long since() {
         return trustedRelay() == null ? state().version() : MetadataProtocol.VERSION_ONLY;
+    }
+
+    /** As {@link #reach}, but it fails if that leader is of another history, or behind what was {@code known} before it was asked. */
+    private CompletableFuture<ClusterState> confirm(Served<Delta> served, long since, long known) {
+        Seen answered = new Seen(served.answer().version(), served.answer().era());
+        return reach(served, since).thenApply(now -> {
+            if (answered.version() < known || !Eras.includes(now, answered)) {
+                throw witness.objectTo(served.member());
+            }
+            return now;
+        });
     }
 
     /** Completes once {@link #state} has reached the version in the leader's answer to a request with {@code since}. */
@@ -486,6 +502,9 @@ public final class MetadataClient implements Metadata {
         return StatePieces.fetch(Transfers.Source.at(network, member, fetchTimeout), atLeast, release)
                 .thenApply(whole -> {
                     copy.install(whole);
+                    if (state().version() < whole.version()) {
+                        throw witness.objectTo(member);
+                    }
                     return state();
                 });
     }

@@ -1,6 +1,6 @@
 package dev.shardlog.cluster.client;
 
-import dev.shardlog.cluster.feed.MetadataProtocol.Seen;
+import dev.shardlog.cluster.Seen;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
@@ -10,19 +10,23 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
- * Keeps the newest version of the metadata that a node has seen, so that its next run can tell a metadata member that its disk
- * is old. Nothing waits for the file, so it may say too little, but never too much.
+ * Keeps the newest version of the metadata that a node has seen, so that its next run takes no
+ * metadata that lacks it. Nothing waits for the file, so it may say too little, but never too much.
  *
  * <pre>
- * | crc 4 | version 8 | its checksum 8 |
+ * | crc 4 | version 8 | its era 8 | layout 1 |
+ * | crc 4 | version 8 | unused 8 |               up to 0.4.0, whose versions are of era 0
  * </pre>
  */
 public final class SeenVersion {
     public static final String FILE = "seen-version";
 
-    private static final int BYTES = Bytes.CRC_BYTES + 2 * Long.BYTES;
+    private static final int OLD_BYTES = Bytes.CRC_BYTES + 2 * Long.BYTES;
+    private static final int BYTES = OLD_BYTES + 1;
+    private static final byte LAYOUT = 2;
     private static final Duration GAP = Duration.ofSeconds(1);
     /** A lone member has no other check on its disk. */
     private static final Duration GAP_FOR_LONE_MEMBER = Duration.ofMillis(50);
@@ -31,10 +35,10 @@ public final class SeenVersion {
     private final MetadataClient metadata;
     private final Disk disk;
     private final Worker worker;
-    private long stored;
+    private Seen stored;
     private boolean busy;
 
-    private SeenVersion(Loop loop, MetadataClient metadata, Disk disk, long stored) {
+    private SeenVersion(Loop loop, MetadataClient metadata, Disk disk, Seen stored) {
         this.loop = loop;
         this.metadata = metadata;
         this.disk = disk;
@@ -42,14 +46,15 @@ public final class SeenVersion {
         this.stored = stored;
     }
 
-    /** Keeps the file up to date from now on. Returns what earlier runs left in it, or nothing if it is missing or damaged. */
+    /** Keeps the file up to date from now on. Returns what earlier runs left in it. */
     public static Seen keep(Loop loop, MetadataClient metadata, Disk disk) {
         Seen earlier = read(disk);
-        metadata.onChange(new SeenVersion(loop, metadata, disk, earlier.version())::update);
+        metadata.onChange(new SeenVersion(loop, metadata, disk, earlier)::update);
         return earlier;
     }
 
-    private static Seen read(Disk disk) {
+    /** Gives {@link Seen#NOTHING} if the file is missing or damaged. */
+    public static Seen read(Disk disk) {
         byte[] bytes = new byte[BYTES];
         try {
             if (disk.names().contains(FILE)) {
@@ -61,18 +66,21 @@ public final class SeenVersion {
             throw new UncheckedIOException(fatal);
         }
         ByteBuffer fields = ByteBuffer.wrap(bytes).position(Bytes.CRC_BYTES);
-        return Bytes.isIntact(bytes) ? new Seen(fields.getLong(), fields.getLong()) : Seen.NOTHING;
+        if (Bytes.isIntact(bytes)) {
+            return new Seen(fields.getLong(), fields.getLong());
+        }
+        return Bytes.isIntact(Arrays.copyOf(bytes, OLD_BYTES)) ? new Seen(fields.getLong(), 0) : Seen.NOTHING;
     }
 
     private void update() {
         Seen seen = metadata.seen();
-        if (busy || seen.version() <= stored) {
+        if (busy || seen.equals(stored)) {
             return;
         }
         busy = true;
-        boolean isNew = stored == 0;
+        boolean isNew = stored.equals(Seen.NOTHING);
         loop.after(
-                worker.run(() -> write(seen, isNew)).thenRun(() -> stored = seen.version()),
+                worker.run(() -> write(seen, isNew)).thenRun(() -> stored = seen),
                 () -> loop.schedule(metadata.members().size() == 1 ? GAP_FOR_LONE_MEMBER : GAP, () -> {
                     busy = false;
                     update();
@@ -83,7 +91,8 @@ public final class SeenVersion {
         byte[] bytes = ByteBuffer.allocate(BYTES)
                 .putInt(0)
                 .putLong(seen.version())
-                .putLong(seen.checksum())
+                .putLong(seen.era())
+                .put(LAYOUT)
                 .array();
         try (Disk.File file = disk.open(FILE)) {
             file.write(0, ByteBuffer.wrap(Bytes.stamp(bytes)));

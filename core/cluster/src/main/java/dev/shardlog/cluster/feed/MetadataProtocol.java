@@ -1,6 +1,8 @@
 package dev.shardlog.cluster.feed;
 
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.Testimony;
 import dev.shardlog.cluster.feed.Transfers.Piece;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
@@ -34,15 +36,16 @@ public final class MetadataProtocol {
      * version}. If there are none although the caller is behind, it needs {@link FetchState}.
      *
      * @param leader the member that leads, as far as the sender knows; null in the feed
+     * @param era that of {@code version}, in the leader's answer to a commit or a sync
      */
     public record Delta(
-            long version, List<Patch> patches, @Nullable Address leader) {
+            long version, List<Patch> patches, @Nullable Address leader, long era) {
         public Delta(long version, List<Patch> patches) {
-            this(version, patches, null);
+            this(version, patches, null, 0);
         }
 
-        public Delta ledBy(Address member) {
-            return new Delta(version, patches, member);
+        public Delta ledBy(Address member, long inEra) {
+            return new Delta(version, patches, member, inEra);
         }
     }
 
@@ -128,13 +131,9 @@ public final class MetadataProtocol {
     @WireName("metadata.locate-member")
     public record LocateMember(String name) implements Request<Address> {}
 
-    /** One version of the state, and the checksum that it had. */
-    public record Seen(long version, long checksum) {
-        public static final Seen NOTHING = new Seen(0, 0);
-    }
-
-    /** What a node has seen, by which a member can tell that its own disk is old. */
-    public record Testimony(String name, Seen seen) {}
+    /** To the leader. See {@link dev.shardlog.cluster.Metadata#testify}. */
+    @WireName("metadata.testify")
+    public record Testify(Testimony testimony) implements Request<Done> {}
 
     /** To any member. The answer is true if it runs on a disk that is neither empty nor damaged. */
     @WireName("metadata.ask-sound")

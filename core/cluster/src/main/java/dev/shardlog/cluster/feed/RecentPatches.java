@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The latest patches that a metadata member or a relay has applied, and the nodes that wait for more. */
 public final class RecentPatches {
@@ -51,11 +50,6 @@ public final class RecentPatches {
         recent.clear();
         bytes = 0;
         wake.request();
-    }
-
-    /** Null unless the patch that made this version is still kept. */
-    public @Nullable Patch at(long made) {
-        return recent.get(made);
     }
 
     public Delta since(long known) {

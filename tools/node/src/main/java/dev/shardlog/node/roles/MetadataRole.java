@@ -14,13 +14,17 @@ final class MetadataRole {
 
     static void start(Node node, Host host) {
         NodeConfig config = node.config();
-        MetadataMember member = host.build(() -> new MetadataMember(
-                host.loop(),
-                host.network(),
-                node.disk(),
-                Objects.requireNonNull(config.metadata().get(config.name())),
-                List.copyOf(config.metadata().values()),
-                MetadataTuning.DEFAULT));
+        MetadataMember member = host.build(() -> {
+            MetadataMember started = new MetadataMember(
+                    host.loop(),
+                    host.network(),
+                    node.disk(),
+                    Objects.requireNonNull(config.metadata().get(config.name())),
+                    List.copyOf(config.metadata().values()),
+                    MetadataTuning.DEFAULT);
+            started.hear(host.metadata().testimony());
+            return started;
+        });
         host.joinReporting(member::condition);
     }
 }
