@@ -7,12 +7,14 @@ import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.documents.mapping.Capacity;
 import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.indexer.apply.Applier;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.reads.RejectionFinder;
 import java.io.IOException;
@@ -112,6 +114,9 @@ class CapacityTest {
         Rig rig = new Rig(1, 1, 1);
         Mappings mappings = new Mappings();
         List.of("a", "b").forEach(index -> rig.commit(mappings.extend(rig.state, index, Map.of())));
+        NameChange deletion = new NameChange(rig.state);
+        deletion.delete("a");
+        rig.commit(deletion.command(new ProducerId(1, 1)));
         Partition partition = rig.state.layout().partitions().getFirst();
         List<Write> writes = List.of(
                 Write.upsert("a", "1", "{}"),

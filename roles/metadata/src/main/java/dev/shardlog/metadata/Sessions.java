@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Sessions(NavigableMap<Long, Session> open, long horizon, Map<String, Long> orderedAt) {
     static final Sessions NONE = new Sessions(Collections.emptyNavigableMap(), 0, Map.of());
+
+    /** The subject that every order yields to. */
+    private static final String EVERYTHING = "*";
 
     /** What became of a command. It was applied unless it has a refusal. */
     record Verdict(@Nullable Refusal refusal) {}
@@ -48,6 +52,11 @@ record Sessions(NavigableMap<Long, Session> open, long horizon, Map<String, Long
      */
     record Receipt(Stamp stamp, Verdict verdict, List<String> ordered, List<Long> forgotten) {}
 
+    /** For a history that goes on at this version, and cannot tell what the commands and orders from before it have done. */
+    static Sessions startingAt(long version) {
+        return new Sessions(Collections.emptyNavigableMap(), version, Map.of(EVERYTHING, version));
+    }
+
     /** Null unless a copy of the command has been decided. */
     @Nullable
     Verdict verdictOf(Stamp stamp) {
@@ -61,7 +70,7 @@ record Sessions(NavigableMap<Long, Session> open, long horizon, Map<String, Long
 
     /** Whether an order that it yields to has landed since it was given. */
     boolean isOvertaken(Command.Ordered order) {
-        return order.subjects().yieldsTo().stream()
+        return Stream.concat(Stream.of(EVERYTHING), order.subjects().yieldsTo().stream())
                 .anyMatch(subject -> orderedAt.getOrDefault(subject, 0L) > order.asOf());
     }
 

@@ -63,8 +63,13 @@ public final class NameChange {
             return;
         }
         requireIndex(index);
-        deleted.add(index);
-        aliasesOf(index).forEach(alias -> targets(alias).remove(index));
+        end(index);
+    }
+
+    /** Ends a name's generation, whatever it stands for, because the log has its drop. */
+    public void end(String name) {
+        deleted.add(name);
+        aliasesOf(name).forEach(alias -> targets(alias).remove(name));
     }
 
     public void addAlias(String alias, Names.Target target) {

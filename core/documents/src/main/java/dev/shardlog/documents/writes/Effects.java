@@ -146,6 +146,9 @@ public final class Effects {
             if (!write.op().isForDocument()) {
                 if (write.op() == Op.DROP) {
                     int generation = Drops.generationOf(write);
+                    if (generation >= Names.of(state, write.index()).generation()) {
+                        return null;
+                    }
                     notes.drop(write.index(), generation);
                     mappings.noteDrop(write.index(), generation);
                 }
@@ -279,6 +282,9 @@ public final class Effects {
         public void plan(List<LogRecord> records) throws IOException {
             Proposal all = proposal != null ? proposal : new Proposal(state);
             proposal = all;
+            if (records.getFirst().write().op() == Op.DROP) {
+                all.wantEnd(records.getFirst());
+            }
             Set<Shortages.Kind> lacking = EnumSet.noneOf(Shortages.Kind.class);
             Set<String> touched = new HashSet<>();
             long from = records.getFirst().position();

@@ -139,10 +139,11 @@ public final class Notes {
         return note == null ? 0 : (int) note.version();
     }
 
-    /** Ends a generation of a name. A second drop of the same one changes nothing. */
+    /** Ends a generation of a name, and any before it whose drop was lost in a gap. A second drop of the same one changes nothing. */
     public void drop(String name, int generation) throws IOException {
-        if (generation == generationOf(name)) {
-            String scope = Names.scope(name, generation);
+        int present = generationOf(name);
+        if (generation >= present) {
+            String scope = Names.scope(name, present);
             rejections().forget(scope);
             documents.purge(shard, scope, Documents.EVERYTHING);
             String id = "generation/" + shard + "/" + name;

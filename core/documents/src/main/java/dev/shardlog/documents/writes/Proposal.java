@@ -5,8 +5,11 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Growth;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.mapping.Shortages;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Failure;
 import java.util.HashSet;
 import java.util.Map;
@@ -33,6 +36,8 @@ final class Proposal {
 
     /** The indexes whose next field only a write's turn can show. No later write may choose a type before it. */
     private final Set<String> undecided = new HashSet<>();
+
+    private Command.@Nullable Put deletion;
 
     Proposal(ClusterState state) {
         this.state = state;
@@ -77,6 +82,20 @@ final class Proposal {
         return null;
     }
 
+    /**
+     * Asks for the deletion that a drop proves, since a recovery may have lost it. The command conflicts if this state is only
+     * behind.
+     */
+    void wantEnd(LogRecord drop) {
+        NameChange change = new NameChange(state);
+        change.end(drop.write().index());
+        try {
+            deletion = change.command(new ProducerId(drop.timestamp(), state.version()));
+        } catch (Failure stillClearing) {
+            // An earlier deletion has to finish first, and the drop is tried again.
+        }
+    }
+
     static Map<String, Field> missing(Mapping mapping, byte[] json, int rules) {
         try {
             return Verdicts.ofRecord(() -> DocumentWalker.check(mapping, json, rules));
@@ -98,6 +117,6 @@ final class Proposal {
     }
 
     Command.@Nullable Put command() {
-        return growth.isEmpty() ? null : growth.command();
+        return growth.isEmpty() ? deletion : growth.command();
     }
 }

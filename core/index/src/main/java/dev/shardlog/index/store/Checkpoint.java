@@ -26,10 +26,11 @@ record Checkpoint(
         Map<Integer, Shard> shards,
         List<Part> parts,
         List<Waiting> pending) {
-    private static final PackedFile FILE = new PackedFile("shardlog checkpoint", 1);
+    private static final PackedFile FILE = new PackedFile("shardlog checkpoint", 2);
     private static final String PREFIX = "checkpoint-";
 
-    record Shard(long position, long documents) {}
+    /** @param metadataVersion the newest by which any of its writes was applied; 0 in a file of version 1 */
+    record Shard(long position, long documents, long metadataVersion) {}
 
     /** A segment. {@code changes} names its files of changed rows, oldest first. */
     record Part(String id, List<String> files, List<String> changes, int installed, FixedBitSet live) {}
@@ -95,6 +96,7 @@ record Checkpoint(
             out.writeVInt(shard.getKey());
             out.writeVLong(shard.getValue().position());
             out.writeVLong(shard.getValue().documents());
+            out.writeVLong(shard.getValue().metadataVersion());
         }
         out.writeVInt(parts.size());
         for (Part part : parts) {
@@ -123,16 +125,16 @@ record Checkpoint(
     }
 
     static Checkpoint read(Directory folder, String name) throws IOException {
-        return FILE.read(folder, name, Checkpoint::readFrom);
+        return FILE.readByVersion(folder, name, version -> in -> readFrom(in, version));
     }
 
-    private static Checkpoint readFrom(DataInput in) throws IOException {
+    private static Checkpoint readFrom(DataInput in, int version) throws IOException {
         String clusterId = in.readString();
         String lineage = in.readString();
         boolean inherited = in.readByte() != 0;
         Map<Integer, Shard> shards = new TreeMap<>();
         for (int left = in.readVInt(); left > 0; left--) {
-            shards.put(in.readVInt(), new Shard(in.readVLong(), in.readVLong()));
+            shards.put(in.readVInt(), new Shard(in.readVLong(), in.readVLong(), version > 1 ? in.readVLong() : 0));
         }
         List<Part> parts = readList(
                 in,

@@ -62,6 +62,7 @@ public final class IndexStore {
     private final Checkpoints checkpoints;
     private final Set<String> uninstalled = ConcurrentHashMap.newKeySet();
     private String lineage;
+    private long metadataVersion;
     private boolean inherited;
 
     /** The ids of the last checkpoint's segments. */
@@ -196,6 +197,7 @@ public final class IndexStore {
             if (shards.contains(shard)) {
                 opened[options.shards().indexOf(shard)] = saved.position();
                 table.setCount(shard, saved.documents());
+                restsOn(saved.metadataVersion());
             }
         });
     }
@@ -566,10 +568,21 @@ public final class IndexStore {
         };
     }
 
+    /** Notes that writes are being applied by the names and mappings of this version of the metadata. */
+    public void restsOn(long version) {
+        metadataVersion = Math.max(metadataVersion, version);
+    }
+
+    /** The newest version that its documents {@linkplain #restsOn rest on}. */
+    public long metadataVersion() {
+        return metadataVersion;
+    }
+
     private Map<Integer, Checkpoint.Shard> shardsNow() {
         Map<Integer, Checkpoint.Shard> shards = new TreeMap<>();
         byShard(tally.positions())
-                .forEach((shard, position) -> shards.put(shard, new Checkpoint.Shard(position, table.count(shard))));
+                .forEach((shard, position) ->
+                        shards.put(shard, new Checkpoint.Shard(position, table.count(shard), metadataVersion)));
         return shards;
     }
 

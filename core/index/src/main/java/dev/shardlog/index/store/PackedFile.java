@@ -7,6 +7,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.function.IntFunction;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
@@ -53,8 +54,13 @@ record PackedFile(String format, int version) {
     }
 
     <T> T read(Directory folder, String name, Reading<T> content) throws IOException {
+        return readByVersion(folder, name, any -> content);
+    }
+
+    /** Reads a file of this version or an earlier one. */
+    <T> T readByVersion(Directory folder, String name, IntFunction<Reading<T>> byVersion) throws IOException {
         try (IndexInput file = folder.openInput(name, IOContext.READONCE)) {
-            CodecUtil.checkHeader(file, format, version, version);
+            Reading<T> content = byVersion.apply(CodecUtil.checkHeader(file, format, 1, version));
             InputStream body = new InputStream() {
                 @Override
                 public int read() throws IOException {

@@ -20,7 +20,7 @@ final class RegroupTest {
                             "test",
                             parents[shard],
                             false,
-                            Map.of(shard, new Checkpoint.Shard(1, 0)),
+                            Map.of(shard, new Checkpoint.Shard(1, 0, 0)),
                             List.of(),
                             List.of())
                     .write(folder, Checkpoint.nameOf(1, "of" + shard));

@@ -183,6 +183,7 @@ public final class Applier {
             }
             if (!run.outcomes().isEmpty()) {
                 notes.get(work.slot()).noteEpoch(work.slice().epoch(), run.from());
+                store.restsOn(state.version());
                 runs.add(run);
                 writes += run.outcomes().size();
             }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.cluster.Recoveries;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.store.IndexFiles;
@@ -454,6 +455,10 @@ public final class Recovery {
     }
 
     private Opened opened(IndexStore store, @Nullable String passedOver) throws IOException {
+        if (Recoveries.of(around.metadata().state()).haveLost(store.metadataVersion())) {
+            store.close();
+            throw Failure.retryable("they were written by names and mappings that the recovered metadata may lack");
+        }
         return new Opened(store, new Applier(partition, store, around.mappings()), passedOver);
     }
 

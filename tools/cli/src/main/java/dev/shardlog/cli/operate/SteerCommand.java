@@ -69,7 +69,9 @@ public abstract class SteerCommand extends CliCommand {
         /** After a rollback this may be its repeat, which must not go on to another order. */
         @Override
         PlanView byDefault(PlanList list) {
-            if (list.find(list.orderVersion()).isPresent()) {
+            // A recovery raises the order's version too.
+            if (list.find(list.orderVersion()).isPresent()
+                    || list.plans().stream().noneMatch(plan -> plan.state().equals("rolled_back"))) {
                 return super.byDefault(list);
             }
             List<Long> active = list.plans().stream()
