@@ -1,8 +1,8 @@
 package dev.shardlog.query;
 
+import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.messages.IndexerMessages;
-import dev.shardlog.query.model.Search;
-import dev.shardlog.query.model.TieOrder;
+import dev.shardlog.query.plan.Search;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.PriorityQueue;
 final class Ranking {
     /** A hit, and its place from 0 among those of its part. */
     record Ranked(IndexerMessages.Part part, int place) {
-        IndexerMessages.Hit hit() {
+        SearchHit hit() {
             return part.best().get(place);
         }
     }
@@ -22,7 +22,7 @@ final class Ranking {
     /** The search's first hits. One id in several indexes goes by their names. */
     static List<Ranked> best(Search search, List<IndexerMessages.Part> parts) {
         // Each part is in order already, so only their next hits compete.
-        Comparator<Ranked> order = (one, other) -> compare(search, one.hit(), other.hit());
+        Comparator<Ranked> order = (one, other) -> search.page().compare(one.hit(), other.hit());
         PriorityQueue<Ranked> heads = new PriorityQueue<>(order.thenComparing(
                 ranked -> search.scopes().get(ranked.part().scope()).index()));
         for (IndexerMessages.Part part : parts) {
@@ -31,7 +31,7 @@ final class Ranking {
             }
         }
         List<Ranked> best = new ArrayList<>();
-        while (best.size() < search.top() && !heads.isEmpty()) {
+        while (best.size() < search.page().top() && !heads.isEmpty()) {
             Ranked next = heads.remove();
             best.add(next);
             if (next.place() + 1 < next.part().best().size()) {
@@ -48,17 +48,5 @@ final class Ranking {
     static int share(int top, int groups, double deviations) {
         double mean = (double) top / groups;
         return (int) Math.min(top, Math.ceil(mean + deviations * Math.sqrt(mean * (groups - 1) / groups)));
-    }
-
-    private static int compare(Search search, IndexerMessages.Hit one, IndexerMessages.Hit other) {
-        int order = search.sort().isEmpty() ? Float.compare(other.score(), one.score()) : 0;
-        for (int level = 0; order == 0 && level < search.sort().size(); level++) {
-            order = search.sort()
-                    .get(level)
-                    .compare(one.sort().get(level), other.sort().get(level));
-        }
-        return order != 0
-                ? order
-                : TieOrder.compare(one.document().id(), other.document().id());
     }
 }

@@ -1,60 +1,81 @@
 package dev.shardlog.query;
 
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.aggregations.AggregationMerger;
+import dev.shardlog.query.hits.HitWriter;
+import dev.shardlog.query.hits.Paging;
+import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
-import dev.shardlog.query.model.SearchMemory;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Iterator;
+import dev.shardlog.query.plan.Search;
 import java.util.List;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.util.RawValue;
 
-/** Writes a reply so that its sources, which are most of it, are copied once and never decoded. */
-final class SearchReply {
-    /** Holds a source's place. JSON has no zero byte, since strings escape it. */
-    private static final RawValue PLACE = new RawValue("\0");
+/**
+ * The answer to a search, merged from what the indexers found.
+ *
+ * @param improvable whether more buckets from the indexers could change it
+ */
+record SearchReply(JsonReply reply, boolean improvable) {
+    /** A guess at the work of merging and wording a hit, besides its source. */
+    private static final int BYTES_PER_HIT = 32;
 
-    /** A hit's nodes, and their text. */
-    private static final int HIT_BYTES = 768;
+    private static final int BYTES_PER_BUCKET = 3;
 
-    private final SearchMemory.Reservation memory;
-    private final List<byte[]> sources = new ArrayList<>();
-    private int sourceBytes;
-
-    SearchReply(SearchMemory.Reservation memory) {
-        this.memory = memory;
-    }
-
-    void count(IndexerMessages.Hit hit) {
-        memory.add(HIT_BYTES
-                + hit.document().source().length
-                + hit.sort().stream().mapToLong(key -> 64 + 2 * key.termBytes()).sum());
-    }
-
-    /** Sources must be put in the order in which they will be written. */
-    void putSource(ObjectNode hit, byte[] source) {
-        hit.putRawValue("_source", PLACE);
-        sources.add(source);
-        sourceBytes += source.length;
-    }
-
-    JsonReply write(ObjectNode json) {
-        byte[] frame = Json.write(json);
-        if (sources.isEmpty()) {
-            return new JsonReply(200, frame);
+    /** @param json what the reply has besides its hits and aggregations */
+    static SearchReply of(
+            SearchRequest request, List<IndexerMessages.Part> parts, Scatter.Caller caller, ObjectNode json) {
+        Search search = request.search();
+        HitWriter hits = new HitWriter(request.names(), caller.memory());
+        json.set("hits", hits(search, parts, hits));
+        AggregationMerger merger = new AggregationMerger(caller.parameters().typedKeys(), caller.memory());
+        if (!search.aggregations().isEmpty()) {
+            merger.write(
+                    json.putObject("aggregations"),
+                    search.aggregations(),
+                    parts.stream().map(IndexerMessages.Part::aggregations).toList());
         }
-        ByteBuffer whole = ByteBuffer.allocate(frame.length - sources.size() + sourceBytes);
-        Iterator<byte[]> next = sources.iterator();
-        int copied = 0;
-        for (int at = 0; next.hasNext(); at++) {
-            if (frame[at] == 0) {
-                whole.put(frame, copied, at - copied).put(next.next());
-                copied = at + 1;
+        return new SearchReply(new JsonReply(200, hits.write(json)), merger.isImprovable());
+    }
+
+    static long total(List<IndexerMessages.Part> parts) {
+        return parts.stream().mapToLong(IndexerMessages.Part::total).sum();
+    }
+
+    private static ObjectNode hits(Search search, List<IndexerMessages.Part> parts, HitWriter writer) {
+        Paging page = search.page();
+        ObjectNode hits = Json.object();
+        if (page.withTotal()) {
+            boolean exact = total(parts) <= page.countUpTo() && parts.stream().allMatch(IndexerMessages.Part::exact);
+            hits.putObject("total")
+                    .put("value", Math.min(total(parts), page.countUpTo()))
+                    .put("relation", exact ? "eq" : "gte");
+        }
+        List<Ranking.Ranked> best = Ranking.best(search, parts);
+        boolean knowsBest =
+                page.isBestFirst() ? !best.isEmpty() : page.trackScores() && page.top() > 0 && total(parts) > 0;
+        hits.put(
+                "max_score",
+                knowsBest ? parts.stream().map(IndexerMessages.Part::bestScore).reduce(0f, Math::max) : null);
+        ArrayNode list = hits.putArray("hits");
+        best.stream()
+                .skip(page.from())
+                .forEach(ranked -> writer.add(list, ranked.part().scope(), ranked.hit(), page, search.fetch()));
+        return hits;
+    }
+
+    /** Sources are only copied, which is some ten times cheaper than parsing. */
+    static long workOf(Search search, List<IndexerMessages.Part> parts) {
+        long work = BYTES_PER_BUCKET
+                * AggregationMerger.bucketsIn(
+                        search.aggregations(),
+                        parts.stream().map(IndexerMessages.Part::aggregations).toList());
+        for (IndexerMessages.Part part : parts) {
+            for (SearchHit hit : part.best()) {
+                work += BYTES_PER_HIT + hit.document().source().length / 16;
             }
         }
-        return new JsonReply(
-                200, whole.put(frame, copied, frame.length - copied).array());
+        return work;
     }
 }

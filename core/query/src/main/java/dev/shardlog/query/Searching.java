@@ -6,13 +6,13 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.aggregations.Aggregation;
+import dev.shardlog.query.aggregations.SpareBuckets;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
-import dev.shardlog.query.model.Aggregation;
-import dev.shardlog.query.model.AggregationMerger;
-import dev.shardlog.query.model.Plan;
-import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.plan.SearchPlan;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.NameResolver;
 import dev.shardlog.query.routing.ReplicaSelector;
@@ -30,26 +30,21 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Runs {@code _search} and {@code _count}: parses the request, scatters it, and words the answer. It lives on a loop. */
 public final class Searching {
-    /** A guess at the work of merging and wording a hit, besides its source. */
-    private static final int BYTES_PER_HIT = 32;
-
-    private static final int BYTES_PER_BUCKET = 3;
 
     private static final int PLANS = 3;
 
     /** A request, as parsed for these indexes, and what the indexers found for it. */
-    private record Found<T>(T request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
+    private record Found(SearchRequest request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
 
     /** A request that has been sent before its state was confirmed. */
-    private record Guess<T>(List<Mapping> indexes, CompletableFuture<Found<T>> found) {}
+    private record Guess(List<Mapping> indexes, CompletableFuture<Found> found) {}
 
-    private record Result<T>(ClusterState state, T request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
+    private record Result(
+            ClusterState state, SearchRequest request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
 
-    private interface Parser<T> {
-        T apply(List<Mapping> indexes, JsonNode body, SearchMemory.Reservation memory);
+    private interface Parser {
+        SearchRequest apply(List<Mapping> indexes, JsonNode body, SearchMemory.Reservation memory);
     }
-
-    private record Answer(JsonReply reply, boolean last) {}
 
     private final Access access;
     private final Loop loop;
@@ -83,11 +78,11 @@ public final class Searching {
         return replanning(
                 PLANS,
                 loop.nowNs(),
-                () -> new Run<>(indexes, parameters, body, SearchRequest::parseCount, search -> search)
+                () -> new Run(indexes, parameters, body, SearchRequest::parseCount)
                         .answer(result -> completedFuture(JsonReply.of(
                                 200,
                                 withShards(
-                                        Json.object().put("count", SearchRequest.total(result.parts())),
+                                        Json.object().put("count", SearchReply.total(result.parts())),
                                         result.state())))));
     }
 
@@ -102,7 +97,7 @@ public final class Searching {
             int plans, long startNs, Supplier<CompletableFuture<JsonReply>> run) {
         return run.get().exceptionallyCompose(error -> {
             Failure failure = Failure.of(error);
-            boolean outdated = failure.kind() == Plan.OUTDATED;
+            boolean outdated = failure.kind() == SearchPlan.OUTDATED;
             if (!outdated
                     && failure.kind() != Failure.Kind.GONE
                     && !failure.label().equals(ReplicaSelector.MOVED)) {
@@ -117,14 +112,17 @@ public final class Searching {
 
     private CompletableFuture<JsonReply> search(
             String indexes, SearchParameters parameters, byte[] body, long startNs) {
-        Run<SearchRequest> run = new Run<>(indexes, parameters, body, SearchRequest::parse, SearchRequest::search);
+        Run run = new Run(indexes, parameters, body, SearchRequest::parse);
         return run.answer(result -> {
             Search search = result.request().search();
-            return word(result, result.parts(), parameters, startNs)
-                    .thenCompose(first -> first.last()
+            return word(result, result.parts(), startNs)
+                    .thenCompose(first -> !first.improvable()
                             ? completedFuture(first)
-                            : scatter.search(result.state(), search.thoroughly(), result.caller())
-                                    .thenCompose(parts -> word(result, parts, parameters, startNs))
+                            : scatter.search(
+                                            result.state(),
+                                            search.withAggregations(SpareBuckets.thorough(search.aggregations())),
+                                            result.caller())
+                                    .thenCompose(parts -> word(result, parts, startNs))
                                     .exceptionally(error -> {
                                         // If so many buckets pass a limit, the first answer stands, with its error
                                         // bounds.
@@ -135,42 +133,16 @@ public final class Searching {
                                         }
                                         return first;
                                     }))
-                    .thenApply(Answer::reply);
+                    .thenApply(SearchReply::reply);
         });
     }
 
-    private CompletableFuture<Answer> word(
-            Result<SearchRequest> result, List<IndexerMessages.Part> parts, SearchParameters parameters, long startNs) {
-        Search search = result.request().search();
+    private CompletableFuture<SearchReply> word(Result result, List<IndexerMessages.Part> parts, long startNs) {
         long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
-        return offload.run(workOf(search, parts), () -> {
-            ObjectNode json = Json.object().put("took", took).put("timed_out", false);
-            SearchReply reply = new SearchReply(result.caller().memory());
-            json.set("hits", result.request().hits(parts, reply));
-            AggregationMerger merger = new AggregationMerger(
-                    parameters.typedKeys(), result.caller().memory());
-            if (!search.aggregations().isEmpty()) {
-                merger.write(
-                        json.putObject("aggregations"),
-                        search.aggregations(),
-                        parts.stream().map(IndexerMessages.Part::aggregations).toList());
-            }
-            return new Answer(reply.write(withShards(json, result.state())), !merger.isImprovable());
-        });
-    }
-
-    /** Sources are only copied, which is some ten times cheaper than parsing. */
-    private static long workOf(Search search, List<IndexerMessages.Part> parts) {
-        long work = BYTES_PER_BUCKET
-                * AggregationMerger.bucketsIn(
-                        search.aggregations(),
-                        parts.stream().map(IndexerMessages.Part::aggregations).toList());
-        for (IndexerMessages.Part part : parts) {
-            for (IndexerMessages.Hit hit : part.best()) {
-                work += BYTES_PER_HIT + hit.document().source().length / 16;
-            }
-        }
-        return work;
+        ObjectNode json = withShards(Json.object().put("took", took).put("timed_out", false), result.state());
+        return offload.run(
+                SearchReply.workOf(result.request().search(), parts),
+                () -> SearchReply.of(result.request(), parts, result.caller(), json));
     }
 
     private static ObjectNode withShards(ObjectNode json, ClusterState state) {
@@ -182,56 +154,54 @@ public final class Searching {
      * Sends one request to the indexers, by the state that this node has, while the metadata confirms that state. The
      * answer stands if the confirmed state would have led to the same request.
      */
-    private final class Run<T> {
+    private final class Run {
         private final String names;
         private final SearchParameters parameters;
         private final byte[] body;
-        private final Parser<T> parse;
-        private final Function<T, Search> searchOf;
+        private final Parser parse;
+
         private SearchMemory.Reservation reserved = memory.reserve();
 
-        Run(String names, SearchParameters parameters, byte[] body, Parser<T> parse, Function<T, Search> searchOf) {
+        Run(String names, SearchParameters parameters, byte[] body, Parser parse) {
             this.names = names;
             this.parameters = parameters;
             this.body = body;
             this.parse = parse;
-            this.searchOf = searchOf;
         }
 
-        CompletableFuture<JsonReply> answer(Function<Result<T>, CompletableFuture<JsonReply>> word) {
+        CompletableFuture<JsonReply> answer(Function<Result, CompletableFuture<JsonReply>> word) {
             return start().thenCompose(word).whenComplete((reply, error) -> reserved.close());
         }
 
-        private CompletableFuture<Result<T>> start() {
+        private CompletableFuture<Result> start() {
             return access.begin().thenCompose(known -> {
                 scatter.admit(known, parameters.token());
                 CompletableFuture<ClusterState> confirmed = access.confirmed();
-                Guess<T> guess = guessesHold && NameResolver.isQuick(known, names) ? guess(known) : null;
+                Guess guess = guessesHold && NameResolver.isQuick(known, names) ? guess(known) : null;
                 return confirmed.thenCompose(state -> {
                     guessesHold = Scatter.isAlike(known, state);
                     boolean alike = guessesHold;
-                    CompletableFuture<Found<T>> answer = access.names
+                    CompletableFuture<Found> answer = access.names
                             .resolveAll(state, names)
                             .thenCompose(indexes ->
                                     alike && guess != null && guess.indexes().equals(indexes)
                                             ? guess.found()
                                             : find(state, indexes));
-                    return answer.thenApply(
-                            found -> new Result<>(state, found.request(), found.caller(), found.parts()));
+                    return answer.thenApply(found -> new Result(state, found.request(), found.caller(), found.parts()));
                 });
             });
         }
 
-        private @Nullable Guess<T> guess(ClusterState known) {
+        private @Nullable Guess guess(ClusterState known) {
             try {
                 List<Mapping> indexes = access.mappings.requireAll(known, Names.indexes(known, names));
-                return new Guess<>(indexes, find(known, indexes));
+                return new Guess(indexes, find(known, indexes));
             } catch (Failure perhapsOutdated) {
                 return null;
             }
         }
 
-        private CompletableFuture<Found<T>> find(ClusterState state, List<Mapping> indexes) {
+        private CompletableFuture<Found> find(ClusterState state, List<Mapping> indexes) {
             if ((long) body.length * indexes.size() > SearchRequest.MAX_BYTES) {
                 throw new Failure(
                         Failure.Kind.TOO_LARGE,
@@ -252,17 +222,19 @@ public final class Searching {
                     })
                     .thenCompose(request -> {
                         Scatter.Caller caller = new Scatter.Caller(parameters, own, own.bytes());
-                        Search search = searchOf.apply(request);
+                        Search search = request.search();
                         return scatter.search(state, search, caller)
                                 .exceptionallyCompose(error -> {
                                     Failure failure = Failure.of(error);
-                                    if (!failure.getMessage()
-                                            .equals(Aggregation.tooManyBuckets().getMessage())) {
+                                    // An indexer may have passed a limit by its spare buckets alone.
+                                    List<Aggregation> thin =
+                                            SpareBuckets.thinnedToFit(search.aggregations(), indexes.size());
+                                    if (failure.kind() != Failure.Kind.INVALID || thin.equals(search.aggregations())) {
                                         throw failure;
                                     }
-                                    return scatter.search(state, search.withFewerSpareBuckets(), caller);
+                                    return scatter.search(state, search.withAggregations(thin), caller);
                                 })
-                                .thenApply(parts -> new Found<>(request, caller, parts));
+                                .thenApply(parts -> new Found(request, caller, parts));
                     });
         }
     }

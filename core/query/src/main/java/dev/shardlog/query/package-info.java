@@ -2,7 +2,8 @@
  * Documents and search, as seen from outside an indexer. Nothing here knows Lucene.
  *
  * <p>Start at {@link dev.shardlog.query.SearchClient}, and at {@link dev.shardlog.query.Searching} for a search.
- * {@code SearchRequest} reads the request into the records of the package {@code model}. {@code Scatter} sends those
+ * {@code SearchRequest} reads the request into the records of {@code queries}, {@code aggregations} and {@code hits}.
+ * {@code Scatter} sends those
  * to a replica of each partition, first to sum the statistics if scores need them. {@code Ranking} merges the hits.
  *
  * <p>The package {@code routing} chooses replicas, {@code reads} gets documents and outcomes, and {@code names}

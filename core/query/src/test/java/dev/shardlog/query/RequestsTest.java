@@ -10,12 +10,13 @@ import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Values;
-import dev.shardlog.query.model.MinimumMatch;
-import dev.shardlog.query.model.Query;
-import dev.shardlog.query.model.QueryParser;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.model.SourceFiltering;
+import dev.shardlog.query.queries.MinimumMatch;
+import dev.shardlog.query.queries.NumberRange;
+import dev.shardlog.query.queries.Query;
+import dev.shardlog.query.queries.QueryParser;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.stream.Stream;
@@ -96,7 +97,7 @@ class RequestsTest {
             """)
     void rangesRoundInward(String path, String range, long from, long to) {
         assertThat(new QueryParser(MAPPING).parse(json("{\"range\":{\"" + path + "\":" + range + "}}")))
-                .isEqualTo(new Query.NumberRange(path, Query.Access.BOTH, from, to));
+                .isEqualTo(new NumberRange(path, Query.Access.BOTH, from, to));
     }
 
     @ParameterizedTest

@@ -13,9 +13,12 @@ import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
-import dev.shardlog.query.model.Query;
-import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.queries.Boost;
+import dev.shardlog.query.queries.MatchNone;
+import dev.shardlog.query.queries.MatchPhrase;
+import dev.shardlog.query.queries.Query;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
@@ -210,9 +213,8 @@ class SearchMemoryTest {
         start(PLENTY, PLENTY, gateway.network());
         Partition partition = rig.state.layout().partitions().getFirst();
         // No parser makes a negative boost, which Lucene refuses, or too few floors.
-        Query phrase = new Query.Phrase("title", Analysis.STANDARD, "two words", 0, new Query.None());
-        Search search =
-                Search.counting(List.of(new Search.Scope("shop", new Query.Boost(phrase, -1), null, List.of())));
+        Query phrase = new MatchPhrase("title", Analysis.STANDARD, "two words", 0, new MatchNone());
+        Search search = Search.counting(List.of(new Search.Scope("shop", new Boost(phrase, -1), null, List.of())));
         for (int floors : List.of(partition.shards().size(), 0)) {
             IndexerMessages.SearchPartitions request = new IndexerMessages.SearchPartitions(
                     List.of(new IndexerMessages.Target(partition.id(), new long[floors])),

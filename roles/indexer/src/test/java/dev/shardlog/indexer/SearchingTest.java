@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.aggregations.TermsAggregation;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.TieOrder;
 import dev.shardlog.runtime.Failure;
@@ -248,7 +249,9 @@ class SearchingTest {
         shop.world.wires().drop(message -> {
             if (!message.answer()
                     && message.request() instanceof IndexerMessages.SearchPartitions asked
-                    && asked.search().thorough()) {
+                    && asked.search().aggregations().stream()
+                            .anyMatch(each ->
+                                    each.shape() instanceof TermsAggregation terms && terms.candidates() == 20_000)) {
                 rounds.incrementAndGet();
             }
             return false;

@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 public record BoolClause(
         List<Clause> must, List<Clause> filter, List<Clause> should, List<Clause> mustNot, int minimumShould)
         implements Clause {
+    public static Clause anyOf(List<Clause> clauses, int least) {
+        return new BoolClause(List.of(), List.of(), clauses, List.of(), least);
+    }
+
     @Override
     public @Nullable Matcher open(SearchedSegment segment) throws IOException {
         List<Matcher> required = new ArrayList<>();

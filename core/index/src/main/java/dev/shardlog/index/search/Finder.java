@@ -1,13 +1,18 @@
 package dev.shardlog.index.search;
 
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.index.aggregations.Aggregator;
+import dev.shardlog.index.aggregations.TermDictionaries;
 import dev.shardlog.index.columns.View;
+import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.SegmentCache;
+import dev.shardlog.index.matching.SegmentWorkers;
+import dev.shardlog.index.queries.Translator;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.messages.IndexerMessages;
-import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.Statistics;
+import dev.shardlog.query.plan.Search;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -47,7 +52,7 @@ public final class Finder {
                 ? new Scoring(TermCounter.of(segments, search, budget), null)
                 : new Scoring(statistics, new TermCounter(segments, budget));
         HitFinder hits = new HitFinder(segments, search, workers, budget);
-        Aggregator aggregator = new Aggregator(segments, search, workers, dictionaries, budget);
+
         int largestSegment = segments.isEmpty() ? 0 : segments.getFirst().maxDoc();
         List<IndexerMessages.Part> parts = new ArrayList<>();
         for (Search.Scope scope : search.scopes()) {
@@ -59,7 +64,11 @@ public final class Finder {
                     found.exact(),
                     found.bestScore(),
                     found.best(),
-                    aggregator.run(scope, translator, found.matches())));
+                    search.aggregations().isEmpty()
+                            ? List.of()
+                            : new Aggregator(
+                                            segments, workers, dictionaries, budget, scope, translator, found.matches())
+                                    .run(search.aggregations())));
             budget.endIndex();
         }
         return new IndexerMessages.Parts(parts, budget.answerBytes());

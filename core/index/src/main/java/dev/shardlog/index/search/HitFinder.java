@@ -1,29 +1,23 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.documents.writes.Document;
-import dev.shardlog.index.columns.SegmentDocuments;
+import dev.shardlog.index.aggregations.Matches;
+import dev.shardlog.index.hits.HitFetcher;
+import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.Matcher;
 import dev.shardlog.index.matching.SearchedSegment;
-import dev.shardlog.query.messages.IndexerMessages;
-import dev.shardlog.query.model.Key;
-import dev.shardlog.query.model.Search;
-import dev.shardlog.query.model.SourceFilter;
-import dev.shardlog.runtime.Failure;
+import dev.shardlog.index.matching.SegmentWorkers;
+import dev.shardlog.index.queries.Translator;
+import dev.shardlog.query.hits.SearchHit;
+import dev.shardlog.query.plan.Search;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the first hits of one search, and reads their documents. */
 final class HitFinder {
-    /** What a hit weighs besides its source. */
-    private static final int HIT_BYTES = 256;
-
-    private static final int KEY_BYTES = 64;
 
     /** @param matches before the {@code post_filter}; none unless there are aggregations */
-    record Found(long total, boolean exact, float bestScore, List<IndexerMessages.Hit> best, Matches matches) {}
+    record Found(long total, boolean exact, float bestScore, List<SearchHit> best, Matches matches) {}
 
     private final List<SearchedSegment> segments;
     private final Search search;
@@ -38,7 +32,7 @@ final class HitFinder {
     }
 
     Found find(Search.Scope scope, Translator translator) throws IOException {
-        Clause query = translator.translate(scope.query(), search.scored());
+        Clause query = translator.translate(scope.query(), search.page().scored());
         Clause postFilter = scope.postFilter() == null ? null : translator.translate(scope.postFilter(), false);
         List<Sweep> shares = workers.run(
                 segments,
@@ -47,14 +41,10 @@ final class HitFinder {
                 (segment, sweep) -> sweep.run(segment));
         Sweep all = shares.getFirst();
         shares.subList(1, shares.size()).forEach(all::absorb);
-        List<IndexerMessages.Hit> hits = new ArrayList<>();
-        for (TopHits.Hit hit : all.hits()) {
-            hits.add(fetch(
-                    hit,
-                    hits.size() >= search.firstSource() && hits.size() < search.sources() ? search.source() : null));
-        }
+        List<SearchHit> hits = new HitFetcher(search.page(), search.fetch(), budget).fetch(all.hits());
+
         // The best score need not be among the first hits of another order.
-        float bestScore = search.trackScores() && !search.isBestFirst()
+        float bestScore = search.page().trackScores() && !search.page().isBestFirst()
                 ? all.bestScore()
                 : hits.isEmpty() ? 0 : hits.getFirst().score();
         return new Found(all.total(), all.isExact(), bestScore, hits, all.matches());
@@ -77,23 +67,5 @@ final class HitFinder {
             case COLUMN -> 2;
             case LUCENE -> 32;
         };
-    }
-
-    /** @param filter null for no source */
-    private IndexerMessages.Hit fetch(TopHits.Hit hit, @Nullable SourceFilter filter) throws IOException {
-        if (search.scored() && !Float.isFinite(hit.score())) {
-            throw Failure.invalid("the boosts are so large that a score overflows");
-        }
-        SegmentDocuments documents = hit.segment().leaf().documents();
-        Document whole = filter == null ? documents.withoutSource(hit.doc()) : documents.read(hit.doc());
-        byte[] source = filter == null ? whole.source() : budget.filtering.apply(filter, whole.source());
-        List<Key> keys = List.copyOf(hit.keys().subList(0, search.sort().size()));
-        long bytes = HIT_BYTES + 2L * whole.id().length() + source.length;
-        for (Key key : keys) {
-            bytes += KEY_BYTES + key.termBytes();
-        }
-        budget.keep(bytes);
-        return new IndexerMessages.Hit(
-                hit.score(), keys, new Document(whole.id(), whole.version(), whole.seqNo(), source));
     }
 }

@@ -1,7 +1,8 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.query.model.Fuzziness;
+import dev.shardlog.index.queries.Vocabulary;
 import dev.shardlog.query.model.Statistics;
+import dev.shardlog.query.queries.Fuzziness;
 import java.io.IOException;
 import java.util.List;
 import java.util.SortedSet;

@@ -1,10 +1,13 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.index.aggregations.Matches;
+import dev.shardlog.index.hits.TopHits;
+import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.Matcher;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.Window;
-import dev.shardlog.query.model.Search;
+import dev.shardlog.query.plan.Search;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
@@ -39,10 +42,10 @@ final class Sweep {
         this.search = search;
         this.query = query;
         this.postFilter = postFilter;
-        this.top = new TopHits(index, search, budget);
+        this.top = new TopHits(index, search.page(), budget);
         this.matches = new Matches(budget::borrow);
-        this.scored = search.scored();
-        this.scoresAll = scored && search.trackScores() && !search.isBestFirst();
+        this.scored = search.page().scored();
+        this.scoresAll = scored && search.page().trackScores() && !search.page().isBestFirst();
     }
 
     void run(SearchedSegment segment) throws IOException {
@@ -67,10 +70,11 @@ final class Sweep {
             int base = doc & -Long.SIZE;
             window.reset(base, (int) Math.min((long) base + span, maxDoc));
             span = Math.min(2 * span, Window.MOST_DOCS);
-            boolean counts = total <= Math.max(search.countUpTo(), search.top());
+            boolean counts =
+                    total <= Math.max(search.page().countUpTo(), search.page().top());
             boolean findsAll = counts || scoresAll || !search.aggregations().isEmpty();
             exact &= findsAll;
-            if (!findsAll && search.top() == 0) {
+            if (!findsAll && search.page().top() == 0) {
                 return;
             }
             boolean rulesOutFirst = !findsAll && matcher.cost(maxDoc) > maxDoc / BROAD;
@@ -93,7 +97,7 @@ final class Sweep {
                 continue;
             }
             total += window.size();
-            if (search.top() > 0) {
+            if (search.page().top() > 0) {
                 collect(matcher, !rulesOutFirst && !scoresAll);
             }
         }
@@ -140,7 +144,7 @@ final class Sweep {
         return bestScore;
     }
 
-    List<TopHits.Hit> hits() {
+    List<TopHits.Candidate> hits() {
         return top.inOrder();
     }
 

@@ -1,10 +1,13 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SearchedSegment;
-import dev.shardlog.query.model.Fuzziness;
-import dev.shardlog.query.model.Query;
-import dev.shardlog.query.model.Search;
+import dev.shardlog.index.queries.Translator;
+import dev.shardlog.index.queries.Vocabulary;
 import dev.shardlog.query.model.Statistics;
+import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.queries.Fuzziness;
+import dev.shardlog.query.queries.Query;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +34,7 @@ final class TermCounter implements Vocabulary {
         TermCounter survey = new TermCounter(segments, budget);
         for (Search.Scope scope : search.needsStatistics() ? search.scopes() : List.<Search.Scope>of()) {
             Translator translator = new Translator(scope.index(), survey, budget, 0);
-            translator.translate(scope.query(), search.scored());
+            translator.translate(scope.query(), search.page().scored());
             for (Query filter : scope.unscored().toList()) {
                 translator.translate(filter, false);
             }

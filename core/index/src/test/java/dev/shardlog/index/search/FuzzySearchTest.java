@@ -3,12 +3,15 @@ package dev.shardlog.index.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.index.columns.View;
+import dev.shardlog.index.matching.Budget;
+import dev.shardlog.index.matching.SegmentWorkers;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.messages.IndexerMessages;
-import dev.shardlog.query.model.Fuzziness;
-import dev.shardlog.query.model.Query;
-import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.queries.Fuzziness;
+import dev.shardlog.query.queries.Fuzzy;
+import dev.shardlog.query.queries.Query;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -55,7 +58,7 @@ class FuzzySearchTest {
                             random.nextInt(3),
                             1 + random.nextInt(50),
                             random.nextBoolean());
-                    Query query = new Query.Fuzzy(path, word, fuzziness);
+                    Query query = new Fuzzy(path, word, fuzziness);
                     Search search = Search.counting(List.of(new Search.Scope("shop", query, null, List.of())))
                             .withTop(20, 0, 0);
 

@@ -6,13 +6,26 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.index.columns.View;
+import dev.shardlog.index.matching.Budget;
+import dev.shardlog.index.matching.SegmentWorkers;
 import dev.shardlog.index.store.Schema;
+import dev.shardlog.query.aggregations.Buckets;
+import dev.shardlog.query.aggregations.Buckets.Bucket;
+import dev.shardlog.query.aggregations.Partial;
+import dev.shardlog.query.aggregations.Stats;
+import dev.shardlog.query.hits.FetchOptions;
+import dev.shardlog.query.hits.Paging;
+import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.messages.IndexerMessages;
-import dev.shardlog.query.model.Aggregation;
-import dev.shardlog.query.model.Query;
-import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.Statistics;
+import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.queries.DisMax;
+import dev.shardlog.query.queries.Ids;
+import dev.shardlog.query.queries.MatchNone;
+import dev.shardlog.query.queries.MatchPhrase;
+import dev.shardlog.query.queries.Query;
+import dev.shardlog.query.queries.ScoredTerm;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -59,7 +72,9 @@ class GeneratedSearchTest {
                         Search search = searches.search();
                         Future<?> writes = others.submit(() -> write(partition));
                         IndexerMessages.Part first = check(finder, view, plain, search);
-                        if (!first.best().isEmpty() && !search.sort().isEmpty() && !search.scored()) {
+                        if (!first.best().isEmpty()
+                                && !search.page().sort().isEmpty()
+                                && !search.page().scored()) {
                             check(
                                     finder,
                                     view,
@@ -76,8 +91,8 @@ class GeneratedSearchTest {
 
     @Test
     void theScoresOfManyCommonPhrasesCountAgainstTheMemory() throws IOException {
-        Query phrase = new Query.Phrase("title", Analysis.STANDARD, "w0 w1", 0, new Query.None());
-        Query any = new Query.Best(Collections.nCopies(400, phrase), 0);
+        Query phrase = new MatchPhrase("title", Analysis.STANDARD, "w0 w1", 0, new MatchNone());
+        Query any = new DisMax(Collections.nCopies(400, phrase), 0);
         Search search = Search.counting(List.of(new Search.Scope("shop", any, null, List.of())))
                 .withTop(1, 0, 0);
         Finder finder = new Finder(new SegmentWorkers(task -> {}, 1, 1), 1 << 30);
@@ -92,7 +107,7 @@ class GeneratedSearchTest {
 
     @Test
     void theWindowsOfManyClausesOfIdsCountAgainstTheMemory() throws IOException {
-        Query any = new Query.Best(Collections.nCopies(1000, new Query.Ids(List.of("1"))), 0);
+        Query any = new DisMax(Collections.nCopies(1000, new Ids(List.of("1"))), 0);
         Search search = Search.counting(List.of(new Search.Scope("shop", any, null, List.of())));
         Finder finder = new Finder(new SegmentWorkers(task -> {}, 1, 1), 1 << 30);
         Budget budget = new Budget(new SearchMemory(1 << 16).reserve(), 1 << 30);
@@ -111,8 +126,13 @@ class GeneratedSearchTest {
         return true;
     }
 
-    private static Search after(Search search, IndexerMessages.Hit last) {
-        return new Search(search.scopes(), search.sort(), last.sort(), search.top(), 0, false, null, List.of(), false);
+    private static Search after(Search search, SearchHit last) {
+        return new Search(
+                search.scopes(),
+                new Paging(search.page().sort(), last.sort(), 0, search.page().top(), 0, true, false),
+                FetchOptions.IDS,
+                List.of(),
+                null);
     }
 
     private static Budget plenty() {
@@ -126,14 +146,16 @@ class GeneratedSearchTest {
                 .parts()
                 .getFirst();
         Search.Scope scope = search.scopes().getFirst();
-        List<PlainSearcher.Match> all = plain.matches(scope.query(), statistics);
-        List<PlainSearcher.Match> hits = scope.postFilter() == null ? all : plain.among(all, scope.postFilter());
+        List<PlainSearcher.Scored> all = plain.matches(scope.query(), statistics);
+        List<PlainSearcher.Scored> hits = scope.postFilter() == null ? all : plain.among(all, scope.postFilter());
 
         assertThat(found.total())
                 .as("%s", search)
-                .isBetween(found.exact() ? hits.size() : search.countUpTo() + 1L, (long) hits.size());
+                .isBetween(found.exact() ? hits.size() : search.page().countUpTo() + 1L, (long) hits.size());
         checkHits(search, found.best(), hits);
-        if (search.scored() && !hits.isEmpty() && (search.isBestFirst() || search.trackScores())) {
+        if (search.page().scored()
+                && !hits.isEmpty()
+                && (search.page().isBestFirst() || search.page().trackScores())) {
             float best = hits.getFirst().score();
             assertThat(found.bestScore()).as("%s", search).isCloseTo(best, within(best * 1e-5f));
         }
@@ -144,12 +166,12 @@ class GeneratedSearchTest {
     }
 
     /** Lucene rewrites queries, and so rounds otherwise. A score that is ours but for that counts as ours. */
-    private static void checkHits(Search search, List<IndexerMessages.Hit> found, List<PlainSearcher.Match> hits) {
+    private static void checkHits(Search search, List<SearchHit> found, List<PlainSearcher.Scored> hits) {
         Map<String, Float> ours = new HashMap<>();
         found.forEach(hit -> ours.put(hit.document().id(), hit.score()));
         Set<Float> scores = new HashSet<>(ours.values());
-        List<PlainSearcher.Match> rounded = new ArrayList<>();
-        for (PlainSearcher.Match hit : hits) {
+        List<PlainSearcher.Scored> rounded = new ArrayList<>();
+        for (PlainSearcher.Scored hit : hits) {
             Predicate<Float> near = score -> Math.abs(score - hit.score()) <= hit.score() * 1e-6;
             float score = Stream.concat(Stream.ofNullable(ours.get(hit.product().id())), scores.stream())
                     .filter(near)
@@ -158,42 +180,44 @@ class GeneratedSearchTest {
             boolean tiesUnclear = !ours.containsKey(hit.product().id())
                     && scores.stream().filter(near).count() + (score == hit.score() ? 0 : 1) > 1;
             if (!tiesUnclear) {
-                rounded.add(new PlainSearcher.Match(hit.product(), search.scored() ? score : Float.NaN));
+                rounded.add(
+                        new PlainSearcher.Scored(hit.product(), search.page().scored() ? score : Float.NaN));
             }
         }
-        Function<IndexerMessages.Hit, List<?>> shown =
-                hit -> List.of(hit.document().id(), hit.score(), hit.sort());
+        Function<SearchHit, List<?>> shown = hit -> List.of(hit.document().id(), hit.score(), hit.sort());
         assertThat(found.stream().map(shown).toList())
                 .as("%s", search)
                 .isEqualTo(PlainSearcher.sorted(rounded, search).stream()
-                        .limit(search.top())
+                        .limit(search.page().top())
                         .map(shown)
                         .toList());
     }
 
     /** Buckets come in no order, and sums are added in another. */
-    private static List<?> shown(List<Aggregation.Partial> partials) {
+    private static List<?> shown(List<Partial> partials) {
         return partials.stream()
-                .map(partial ->
-                        partial.summary() instanceof Aggregation.Summary(long count, double min, double max, double sum)
-                                ? List.of(count, min, max, Math.round(sum * 100))
-                                : List.of(
-                                        partial.otherDocuments(),
-                                        partial.error(),
-                                        partial.buckets().stream()
-                                                .sorted(Comparator.comparing(Aggregation.Bucket::key))
-                                                .map(bucket -> List.of(
-                                                        bucket.key(), bucket.documents(), shown(bucket.children())))
-                                                .toList()))
+                .map(partial -> switch (partial) {
+                    case Stats(long count, double min, double max, double sum) ->
+                        List.of(count, min, max, Math.round(sum * 100));
+                    case Buckets(List<Bucket> buckets, long others, long error) ->
+                        List.of(
+                                others,
+                                error,
+                                buckets.stream()
+                                        .sorted(Comparator.comparing(Bucket::key))
+                                        .map(bucket ->
+                                                List.of(bucket.key(), bucket.documents(), shown(bucket.children())))
+                                        .toList());
+                })
                 .toList();
     }
 
     private static void checkStatistics(Finder finder, View view, PlainSearcher plain) throws IOException {
-        for (Query.Exact term : List.of(
-                new Query.Exact("title", "w1"),
-                new Query.Exact("flag", "true"),
-                new Query.Exact("tags", "k0"),
-                new Query.Exact("fresh", "k1"))) {
+        for (ScoredTerm term : List.of(
+                new ScoredTerm("title", "w1"),
+                new ScoredTerm("flag", "true"),
+                new ScoredTerm("tags", "k0"),
+                new ScoredTerm("fresh", "k1"))) {
             Search search = Search.counting(List.of(new Search.Scope("shop", term, null, List.of())))
                     .withTop(1, 0, 1);
             Statistics found = finder.survey(List.of(view), search, plenty());

@@ -2,17 +2,41 @@ package dev.shardlog.index.search;
 
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.store.Schema;
-import dev.shardlog.query.messages.IndexerMessages;
-import dev.shardlog.query.model.Aggregation;
-import dev.shardlog.query.model.Aggregation.Bucket;
-import dev.shardlog.query.model.Aggregation.Partial;
-import dev.shardlog.query.model.Column;
+import dev.shardlog.query.aggregations.Aggregation;
+import dev.shardlog.query.aggregations.Buckets;
+import dev.shardlog.query.aggregations.Buckets.Bucket;
+import dev.shardlog.query.aggregations.FilterAggregation;
+import dev.shardlog.query.aggregations.HistogramAggregation;
+import dev.shardlog.query.aggregations.MetricAggregation;
+import dev.shardlog.query.aggregations.Partial;
+import dev.shardlog.query.aggregations.RangeAggregation;
+import dev.shardlog.query.aggregations.Stats;
+import dev.shardlog.query.aggregations.TermsAggregation;
+import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.model.Key;
-import dev.shardlog.query.model.Query;
-import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.SearchColumn;
 import dev.shardlog.query.model.SortOrder;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.model.TieOrder;
+import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.queries.Bool;
+import dev.shardlog.query.queries.Boost;
+import dev.shardlog.query.queries.ConstantScore;
+import dev.shardlog.query.queries.DisMax;
+import dev.shardlog.query.queries.Exists;
+import dev.shardlog.query.queries.Fuzzy;
+import dev.shardlog.query.queries.Ids;
+import dev.shardlog.query.queries.Match;
+import dev.shardlog.query.queries.MatchAll;
+import dev.shardlog.query.queries.MatchNone;
+import dev.shardlog.query.queries.MatchPhrase;
+import dev.shardlog.query.queries.NumberRange;
+import dev.shardlog.query.queries.Numbers;
+import dev.shardlog.query.queries.Query;
+import dev.shardlog.query.queries.ScoredTerm;
+import dev.shardlog.query.queries.TermPrefix;
+import dev.shardlog.query.queries.TermRange;
+import dev.shardlog.query.queries.Terms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -51,7 +75,7 @@ import org.apache.lucene.util.BytesRef;
 
 /** Answers the slow way: stock Lucene matches and scores on a fresh index, and lists are sorted and grouped. */
 final class PlainSearcher {
-    record Match(Product product, float score) {}
+    record Scored(Product product, float score) {}
 
     private final List<Product> products;
     final DirectoryReader reader;
@@ -68,19 +92,19 @@ final class PlainSearcher {
     }
 
     /** @param statistics the search's own, since those of large segments are estimates */
-    List<Match> matches(Query query, Statistics statistics) {
+    List<Scored> matches(Query query, Statistics statistics) {
         IndexSearcher searcher = new Scoring(statistics, null)
                 .searcherOf(reader.leaves().getFirst().reader());
         try {
             return Arrays.stream(searcher.search(plain(query), products.size()).scoreDocs)
-                    .map(hit -> new Match(products.get(hit.doc), hit.score))
+                    .map(hit -> new Scored(products.get(hit.doc), hit.score))
                     .toList();
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }
     }
 
-    List<Match> among(List<Match> matches, Query filter) {
+    List<Scored> among(List<Scored> matches, Query filter) {
         Set<String> passing = matches(filter, Statistics.empty()).stream()
                 .map(match -> match.product().id())
                 .collect(Collectors.toSet());
@@ -96,48 +120,48 @@ final class PlainSearcher {
     private static org.apache.lucene.search.Query plain(Query query) {
         BooleanQuery.Builder bool = new BooleanQuery.Builder();
         return switch (query) {
-            case Query.All() -> new ConstantScoreQuery(new TermQuery(new Term(Schema.INDEX, "shop")));
-            case Query.None(), Query.Fuzzy _ -> bool.build();
-            case Query.Exact(String path, String term) -> new TermQuery(new Term(scoped(path), term));
-            case Query.Words words -> {
+            case MatchAll() -> new ConstantScoreQuery(new TermQuery(new Term(Schema.INDEX, "shop")));
+            case MatchNone(), Fuzzy _ -> bool.build();
+            case ScoredTerm(String path, String term) -> new TermQuery(new Term(scoped(path), term));
+            case Match words -> {
                 for (String word : words.text().split(" ", -1)) {
                     bool.add(
-                            plain(new Query.Exact(words.fields().getFirst().path(), word)),
+                            plain(new ScoredTerm(words.fields().getFirst().path(), word)),
                             words.all() ? Occur.MUST : Occur.SHOULD);
                 }
                 yield bool.build();
             }
-            case Query.Phrase phrase ->
+            case MatchPhrase phrase ->
                 new PhraseQuery(
                         phrase.slop(), scoped(phrase.path()), phrase.text().split(" ", -1));
-            case Query.Ids(List<String> ids) ->
+            case Ids(List<String> ids) ->
                 new TermInSetQuery(
                         Schema.KEY,
                         ids.stream().map(id -> new BytesRef(scoped(id))).toList());
-            case Query.Terms terms ->
+            case Terms terms ->
                 new TermInSetQuery(
                         scoped(terms.path()),
                         terms.terms().stream().map(BytesRef::new).toList());
-            case Query.Prefix prefix -> new PrefixQuery(new Term(scoped(prefix.path()), prefix.prefix()));
-            case Query.TermRange range ->
+            case TermPrefix prefix -> new PrefixQuery(new Term(scoped(prefix.path()), prefix.prefix()));
+            case TermRange range ->
                 TermRangeQuery.newStringRange(
                         scoped(range.path()),
                         range.from(),
                         range.to(),
                         range.from() == null || range.includeFrom(),
                         range.to() == null || range.includeTo());
-            case Query.Numbers numbers -> LongPoint.newSetQuery(scoped(numbers.path()), numbers.values());
-            case Query.NumberRange range -> LongPoint.newRangeQuery(scoped(range.path()), range.from(), range.to());
-            case Query.Exists(String path) -> new FieldExistsQuery(scoped(path));
-            case Query.Constant constant -> new ConstantScoreQuery(plain(constant.query()));
-            case Query.Boost boost -> new BoostQuery(plain(boost.query()), boost.factor());
-            case Query.Best best ->
+            case Numbers numbers -> LongPoint.newSetQuery(scoped(numbers.path()), numbers.values());
+            case NumberRange range -> LongPoint.newRangeQuery(scoped(range.path()), range.from(), range.to());
+            case Exists(String path) -> new FieldExistsQuery(scoped(path));
+            case ConstantScore constant -> new ConstantScoreQuery(plain(constant.query()));
+            case Boost boost -> new BoostQuery(plain(boost.query()), boost.factor());
+            case DisMax best ->
                 new DisjunctionMaxQuery(
                         best.queries().stream().map(PlainSearcher::plain).toList(), best.tieBreaker());
-            case Query.Bool(var must, var filter, var should, var mustNot, int least) -> {
+            case Bool(var must, var filter, var should, var mustNot, int least) -> {
                 boolean onlyExcludes = must.isEmpty() && filter.isEmpty() && should.isEmpty();
                 if (onlyExcludes) {
-                    bool.add(plain(new Query.All()), mustNot.isEmpty() ? Occur.MUST : Occur.FILTER);
+                    bool.add(plain(new MatchAll()), mustNot.isEmpty() ? Occur.MUST : Occur.FILTER);
                 }
                 must.forEach(clause -> bool.add(plain(clause), Occur.MUST));
                 filter.forEach(clause -> bool.add(plain(clause), Occur.FILTER));
@@ -148,7 +172,7 @@ final class PlainSearcher {
         };
     }
 
-    private static List<Key> valuesOf(Product product, Column column, Key missing) {
+    private static List<Key> valuesOf(Product product, SearchColumn column, Key missing) {
         String path = column.path();
         Stream<String> terms = product.keywords().getOrDefault(path, List.of()).stream();
         Function<String, LongStream> numbers =
@@ -168,26 +192,29 @@ final class PlainSearcher {
     }
 
     /** The matches that follow {@code search_after}, in order. */
-    static List<IndexerMessages.Hit> sorted(List<Match> matches, Search search) {
+    static List<SearchHit> sorted(List<Scored> matches, Search search) {
         Comparator<List<Key>> byKeys = (one, other) -> IntStream.range(0, one.size())
-                .map(level -> search.sort().get(level).compare(one.get(level), other.get(level)))
+                .map(level -> search.page().sort().get(level).compare(one.get(level), other.get(level)))
                 .filter(order -> order != 0)
                 .findFirst()
                 .orElse(0);
-        Comparator<IndexerMessages.Hit> order = search.sort().isEmpty()
+        Comparator<SearchHit> order = search.page().sort().isEmpty()
                 ? Comparator.comparingDouble(hit -> -hit.score())
-                : Comparator.comparing(IndexerMessages.Hit::sort, byKeys);
+                : Comparator.comparing(SearchHit::sort, byKeys);
         return matches.stream()
-                .map(match -> new IndexerMessages.Hit(
+                .map(match -> new SearchHit(
                         match.score(),
-                        search.sort().stream().map(level -> keyOf(match, level)).toList(),
+                        search.page().sort().stream()
+                                .map(level -> keyOf(match, level))
+                                .toList(),
                         new Document(match.product().id(), 1, 1, new byte[0])))
-                .filter(hit -> search.after().isEmpty() || byKeys.compare(hit.sort(), search.after()) > 0)
+                .filter(hit -> search.page().after().isEmpty()
+                        || byKeys.compare(hit.sort(), search.page().after()) > 0)
                 .sorted(order.thenComparing(hit -> hit.document().id(), TieOrder::compare))
                 .toList();
     }
 
-    private static Key keyOf(Match match, SortOrder level) {
+    private static Key keyOf(Scored match, SortOrder level) {
         return switch (level.by()) {
             case SCORE -> Key.ofReal(match.score());
             case ID -> Key.of(match.product().id());
@@ -198,34 +225,30 @@ final class PlainSearcher {
         };
     }
 
-    List<Partial> aggregate(List<Aggregation> aggregations, List<Match> matches, Search.Scope scope) {
+    List<Partial> aggregate(List<Aggregation> aggregations, List<Scored> matches, Search.Scope scope) {
         return aggregations.stream().map(one -> aggregate(one, matches, scope)).toList();
     }
 
-    private Partial aggregate(Aggregation aggregation, List<Match> matches, Search.Scope scope) {
-        Map<Key, List<Match>> groups = new TreeMap<>();
-        Function<Key, List<Match>> group = key -> groups.computeIfAbsent(key, first -> new ArrayList<>());
+    private Partial aggregate(Aggregation aggregation, List<Scored> matches, Search.Scope scope) {
+        Map<Key, List<Scored>> groups = new TreeMap<>();
+        Function<Key, List<Scored>> group = key -> groups.computeIfAbsent(key, first -> new ArrayList<>());
         Function<Key, Bucket> whole = key ->
                 new Bucket(key, groups.get(key).size(), aggregate(aggregation.children(), groups.get(key), scope));
         switch (aggregation.shape()) {
-            case Aggregation.Metric(Column column, Key missing, var _) -> {
+            case MetricAggregation(SearchColumn column, Key missing, var _) -> {
                 DoubleSummaryStatistics all = matches.stream()
                         .flatMap(match -> valuesOf(match.product(), column, missing).stream())
                         .collect(Collectors.summarizingDouble(key -> column.valueOf(key.number())));
-                return new Partial(
-                        List.of(),
-                        0,
-                        0,
-                        new Aggregation.Summary(all.getCount(), all.getMin(), all.getMax(), all.getSum()));
+                return new Stats(all.getCount(), all.getMin(), all.getMax(), all.getSum());
             }
-            case Aggregation.Filter(int slot) ->
+            case FilterAggregation(int slot) ->
                 groups.put(Key.of(0), among(matches, scope.filters().get(slot)));
-            case Aggregation.Histogram steps ->
+            case HistogramAggregation steps ->
                 matches.forEach(match -> valuesOf(match.product(), steps.column(), steps.missing()).stream()
                         .map(key -> Key.ofReal(steps.stepOf(steps.column().valueOf(key.number()), same -> same)))
                         .distinct()
                         .forEach(step -> group.apply(step).add(match)));
-            case Aggregation.Ranges(Column column, Key missing, List<Aggregation.Span> spans, boolean _) ->
+            case RangeAggregation(SearchColumn column, Key missing, List<RangeAggregation.Span> spans, boolean _) ->
                 spans.forEach(span -> groups.put(
                         Key.of(groups.size()),
                         matches.stream()
@@ -233,7 +256,7 @@ final class PlainSearcher {
                                         .mapToDouble(key -> column.valueOf(key.number()))
                                         .anyMatch(value -> span.from() <= value && value < span.to()))
                                 .toList()));
-            case Aggregation.Terms terms -> {
+            case TermsAggregation terms -> {
                 matches.forEach(match -> valuesOf(match.product(), terms.column(), terms.missing()).stream()
                         .distinct()
                         .forEach(key -> group.apply(key).add(match)));
@@ -247,17 +270,16 @@ final class PlainSearcher {
                         .sorted(terms.roughOrder())
                         .toList();
                 List<Bucket> rest = ranked.stream().skip(terms.candidates()).toList();
-                return new Partial(
+                return new Buckets(
                         ranked.stream()
                                 .limit(terms.candidates())
                                 .map(Bucket::key)
                                 .map(whole)
                                 .toList(),
                         rest.stream().mapToLong(Bucket::documents).sum(),
-                        rest.isEmpty() ? 0 : Math.max(1, rest.getFirst().documents()),
-                        null);
+                        rest.isEmpty() ? 0 : Math.max(1, rest.getFirst().documents()));
             }
         }
-        return Partial.of(groups.keySet().stream().map(whole).toList());
+        return Buckets.of(groups.keySet().stream().map(whole).toList());
     }
 }

@@ -1,11 +1,11 @@
 package dev.shardlog.query.messages;
 
 import dev.shardlog.documents.writes.Document;
-import dev.shardlog.query.model.Aggregation;
-import dev.shardlog.query.model.Key;
-import dev.shardlog.query.model.Search;
+import dev.shardlog.query.aggregations.Partial;
+import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.model.Statistics;
+import dev.shardlog.query.plan.Search;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
@@ -105,25 +105,17 @@ public final class IndexerMessages {
      * @param best the best first, with ties in their {@link dev.shardlog.query.model.TieOrder}
      */
     public record Part(
-            int scope,
-            long total,
-            boolean exact,
-            float bestScore,
-            List<Hit> best,
-            List<Aggregation.Partial> aggregations) {
-        public Part with(int place, Hit hit) {
-            List<Hit> changed = new ArrayList<>(best);
+            int scope, long total, boolean exact, float bestScore, List<SearchHit> best, List<Partial> aggregations) {
+        public Part with(int place, SearchHit hit) {
+            List<SearchHit> changed = new ArrayList<>(best);
             changed.set(place, hit);
             return withHits(changed);
         }
 
-        public Part withHits(List<Hit> hits) {
+        public Part withHits(List<SearchHit> hits) {
             return new Part(scope, total, exact, bestScore, hits, aggregations);
         }
     }
-
-    /** @param sort a key for each level of the search's sort */
-    public record Hit(float score, List<Key> sort, Document document) {}
 
     /** Stops applying one shard for a moment, and tells where, so that replicas can be compared at one position. */
     @WireName("indexer.hold-shard")

@@ -21,7 +21,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
  * @param greatest whether a document with several values is placed by its greatest
  * @param missing the number of a document that has none; for terms, only its sign counts
  */
-public record SortOrder(By by, Column column, boolean descending, boolean greatest, long missing) {
+public record SortOrder(By by, SearchColumn column, boolean descending, boolean greatest, long missing) {
     private static final int MAX_LEVELS = 16;
 
     public enum By {
@@ -30,7 +30,7 @@ public record SortOrder(By by, Column column, boolean descending, boolean greate
         COLUMN
     }
 
-    enum Direction {
+    public enum Direction {
         ASC,
         DESC
     }
@@ -60,7 +60,7 @@ public record SortOrder(By by, Column column, boolean descending, boolean greate
         boolean descending = Json.choice(options, "order", score ? Direction.DESC : Direction.ASC) == Direction.DESC;
         if (score || path.equals("_id")) {
             Json.allow(path, options, "order");
-            Column column = new Column(path, score ? FieldType.FLOAT : FieldType.KEYWORD);
+            SearchColumn column = new SearchColumn(path, score ? FieldType.FLOAT : FieldType.KEYWORD);
             return new SortOrder(score ? By.SCORE : By.ID, column, descending, false, 0);
         }
         if (path.equals("_doc")
@@ -70,20 +70,20 @@ public record SortOrder(By by, Column column, boolean descending, boolean greate
             throw Failure.invalid("sorting by [" + path + "] is not supported");
         }
         Json.allow("sort", options, "order", "mode", "missing", "unmapped_type");
-        Column column = Column.find(mappings, path);
+        SearchColumn column = SearchColumn.find(mappings, path);
         FieldType unmapped = Json.choice(options, "unmapped_type", FieldType.OBJECT);
         if (column.type() == null) {
             if (!Field.of(unmapped).docValues() && !mappings.isEmpty()) {
                 throw Failure.invalid("no mapping found for [" + path + "] to sort by; see [unmapped_type]");
             }
-            column = new Column(path, Field.of(unmapped).docValues() ? unmapped : FieldType.KEYWORD);
+            column = new SearchColumn(path, Field.of(unmapped).docValues() ? unmapped : FieldType.KEYWORD);
         }
         boolean greatest = Json.choice(options, "mode", descending ? Mode.MAX : Mode.MIN) == Mode.MAX;
         String missing = options.has("missing") ? Json.scalar("missing", options.get("missing")) : "_last";
         return new SortOrder(By.COLUMN, column, descending, greatest, missingOf(column, missing, descending));
     }
 
-    private static long missingOf(Column column, String missing, boolean descending) {
+    private static long missingOf(SearchColumn column, String missing, boolean descending) {
         if (!missing.equals("_last") && !missing.equals("_first")) {
             if (column.hasTerms() || column.type() == FieldType.BOOLEAN) {
                 throw Failure.invalid("[missing] of [" + column.path() + "] must be _first or _last");
@@ -98,7 +98,7 @@ public record SortOrder(By by, Column column, boolean descending, boolean greate
         };
     }
 
-    boolean isBestFirst() {
+    public boolean isBestFirst() {
         return by == By.SCORE && descending;
     }
 

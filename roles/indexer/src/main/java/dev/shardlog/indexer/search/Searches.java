@@ -1,19 +1,19 @@
 package dev.shardlog.indexer.search;
 
 import dev.shardlog.index.columns.View;
-import dev.shardlog.index.search.Budget;
+import dev.shardlog.index.matching.Budget;
+import dev.shardlog.index.matching.SegmentWorkers;
+import dev.shardlog.index.queries.Translator;
 import dev.shardlog.index.search.Finder;
-import dev.shardlog.index.search.SegmentWorkers;
-import dev.shardlog.index.search.Translator;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.indexer.replica.FileGuard;
 import dev.shardlog.indexer.replica.Replica;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.query.messages.Bugs;
 import dev.shardlog.query.messages.IndexerMessages;
-import dev.shardlog.query.model.Plan;
-import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.plan.SearchPlan;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,7 +75,7 @@ public final class Searches {
 
     /** Call with the views in hand. Only then is this node's state sure to have all their fields. */
     private Search updated(Search search) {
-        Plan plan = search.plan();
+        SearchPlan plan = search.plan();
         return plan == null
                 ? search
                 : plan.update(search, around.mappings(), around.metadata().state());

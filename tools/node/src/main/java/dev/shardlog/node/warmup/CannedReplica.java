@@ -5,12 +5,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.query.aggregations.Buckets;
+import dev.shardlog.query.aggregations.MetricAggregation;
+import dev.shardlog.query.aggregations.Partial;
+import dev.shardlog.query.aggregations.Stats;
+import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.Load;
-import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.Key;
-import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.Statistics;
+import dev.shardlog.query.plan.Search;
 import dev.shardlog.runtime.Network;
 import java.util.Collections;
 import java.util.List;
@@ -23,8 +27,6 @@ final class CannedReplica {
             Map.of("title", new Statistics.Size(1, 1)),
             Map.of("title", Map.of("kettle", 1L)),
             Map.of("kettle", List.of(new Statistics.Spelling("kettle", 1))));
-    private static final Aggregation.Partial NO_BUCKETS =
-            new Aggregation.Partial(List.of(), 0, 0, new Aggregation.Summary(1, 1, 1, 1));
 
     private CannedReplica() {}
 
@@ -48,16 +50,20 @@ final class CannedReplica {
     }
 
     private static IndexerMessages.Parts find(Search search) {
-        IndexerMessages.Hit hit =
-                new IndexerMessages.Hit(1, Collections.nCopies(search.sort().size(), Key.of(1)), DOCUMENT);
+        SearchHit hit =
+                new SearchHit(1, Collections.nCopies(search.page().sort().size(), Key.of(1)), DOCUMENT);
         return new IndexerMessages.Parts(
                 List.of(new IndexerMessages.Part(
                         0,
-                        search.top(),
+                        search.page().top(),
                         true,
                         1,
-                        Collections.nCopies(search.top(), hit),
-                        Collections.nCopies(search.aggregations().size(), NO_BUCKETS))),
-                search.top());
+                        Collections.nCopies(search.page().top(), hit),
+                        search.aggregations().stream()
+                                .<Partial>map(each -> each.shape() instanceof MetricAggregation
+                                        ? new Stats(1, 1, 1, 1)
+                                        : Buckets.of(List.of()))
+                                .toList())),
+                search.page().top());
     }
 }

@@ -1,0 +1,129 @@
+package dev.shardlog.index.aggregations;
+
+import dev.shardlog.index.columns.Entries;
+import dev.shardlog.index.hits.FieldReader;
+import dev.shardlog.index.matching.Budget;
+import dev.shardlog.index.matching.Clause;
+import dev.shardlog.index.matching.Matcher;
+import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.matching.SegmentWorkers;
+import dev.shardlog.index.matching.Window;
+import dev.shardlog.index.queries.Translator;
+import dev.shardlog.query.aggregations.Aggregation;
+import dev.shardlog.query.aggregations.Buckets.Bucket;
+import dev.shardlog.query.aggregations.FilterAggregation;
+import dev.shardlog.query.aggregations.HistogramAggregation;
+import dev.shardlog.query.aggregations.MetricAggregation;
+import dev.shardlog.query.aggregations.Partial;
+import dev.shardlog.query.aggregations.RangeAggregation;
+import dev.shardlog.query.aggregations.TermsAggregation;
+import dev.shardlog.query.model.Key;
+import dev.shardlog.query.model.SearchColumn;
+import dev.shardlog.query.plan.Search;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.util.IOConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the aggregations of one search in one index, a level at a time: it counts a set of documents into buckets, chooses among
+ * them, and only then divides the documents among those chosen. So nesting does not multiply the buckets that are held.
+ */
+public final class Aggregator {
+    private static final int STEPS_TO_OPEN_A_SEGMENT = 50;
+    private static final int PARTIAL_BYTES = 128;
+
+    final List<SearchedSegment> segments;
+    final SegmentWorkers workers;
+    final TermDictionaries dictionaries;
+    final Budget budget;
+    final Search.Scope scope;
+    final Translator translator;
+    private final Matches root;
+    private final FilterAggregator filters;
+
+    /** @param root the matches of the search's query */
+    public Aggregator(
+            List<SearchedSegment> segments,
+            SegmentWorkers workers,
+            TermDictionaries dictionaries,
+            Budget budget,
+            Search.Scope scope,
+            Translator translator,
+            Matches root) {
+        this.segments = segments;
+        this.workers = workers;
+        this.dictionaries = dictionaries;
+        this.budget = budget;
+        this.scope = scope;
+        this.translator = translator;
+        this.root = root;
+        this.filters = new FilterAggregator(root);
+    }
+
+    public List<Partial> run(List<Aggregation> aggregations) throws IOException {
+        budget.spend(root.count());
+        return all(aggregations, root);
+    }
+
+    private List<Partial> all(List<Aggregation> aggregations, Matches docs) throws IOException {
+        List<Partial> results = new ArrayList<>();
+        for (Aggregation aggregation : aggregations) {
+            long heldBefore = budget.heldBytes();
+            budget.spend((long) STEPS_TO_OPEN_A_SEGMENT * segments.size());
+            budget.keep(PARTIAL_BYTES);
+            results.add(one(aggregation.shape(), aggregation.children(), docs));
+            budget.hold(heldBefore - budget.heldBytes());
+        }
+        return results;
+    }
+
+    private Partial one(Aggregation.Shape shape, List<Aggregation> children, Matches docs) throws IOException {
+        return switch (shape) {
+            case FilterAggregation filter -> filters.run(this, filter, children, docs);
+            case HistogramAggregation histogram -> HistogramAggregator.run(this, histogram, children, docs);
+            case MetricAggregation metric -> MetricAggregator.run(this, metric, docs);
+            case RangeAggregation ranges -> RangeAggregator.run(this, ranges, children, docs);
+            case TermsAggregation terms -> TermsAggregator.run(this, terms, children, docs);
+        };
+    }
+
+    FieldReader open(Matches.Part part, SearchColumn column, @Nullable Key missing) throws IOException {
+        return FieldReader.of(part.segment(), scope.index(), column, missing);
+    }
+
+    void read(FieldReader values, Matches.Run run, Window scratch, IOConsumer<Entries> batches) throws IOException {
+        boolean listed = run.words().length == 0;
+        int[] docs = listed ? run.docs() : run.into(scratch).docs();
+        int count = listed ? docs.length : scratch.size();
+        budget.spend(count);
+        values.read(docs, count, batch -> {
+            budget.spend(batch.size);
+            batches.accept(batch);
+        });
+    }
+
+    /** A bucket of the answer, with the aggregations within it. */
+    Bucket finish(Key key, long documents, List<Aggregation> children, Matches within) throws IOException {
+        budget.keep(Bucketing.BUCKET_BYTES + key.termBytes());
+        return new Bucket(key, documents, all(children, within));
+    }
+
+    /** All the documents of the index. */
+    Matches everything() throws IOException {
+        Window window = new Window();
+        Clause all = translator.everything();
+        Matches found = new Matches(budget::hold);
+        for (SearchedSegment segment : segments) {
+            Matcher matcher = all.open(segment);
+            for (int base = 0; matcher != null && base < segment.maxDoc(); base = window.end()) {
+                matcher.addTo(window.reset(base, (int) Math.min(segment.maxDoc(), (long) base + Window.MOST_DOCS)));
+                window.retain(segment.leaf().live());
+                found.add(segment, window);
+            }
+        }
+        budget.spend(found.count());
+        return found;
+    }
+}

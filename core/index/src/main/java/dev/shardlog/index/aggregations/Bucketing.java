@@ -1,0 +1,116 @@
+package dev.shardlog.index.aggregations;
+
+import dev.shardlog.index.columns.Entries;
+import dev.shardlog.index.hits.FieldReader;
+import dev.shardlog.index.matching.Window;
+import dev.shardlog.query.aggregations.Aggregation;
+import dev.shardlog.query.aggregations.Buckets;
+import dev.shardlog.query.aggregations.Buckets.Bucket;
+import dev.shardlog.query.model.Key;
+import dev.shardlog.query.model.SearchColumn;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Puts documents into buckets by the values of a column. */
+record Bucketing(
+        Aggregator aggregator,
+        SearchColumn column,
+        @Nullable Key missing,
+        Grouping grouping) {
+    static final int BUCKET_BYTES = 128;
+
+    /** A bucket, by its number in a {@link Grouping}. */
+    record Chosen(int number, Bucket counted) {}
+
+    Buckets everyBucket(List<Aggregation> children, Matches docs) throws IOException {
+        Counts counts = count(docs);
+        aggregator.budget.countBuckets(grouping.size());
+        List<Chosen> all = IntStream.range(0, grouping.size())
+                .mapToObj(number -> choose(number, counts.of(number)))
+                .toList();
+        return Buckets.of(descend(all, children, docs));
+    }
+
+    Chosen choose(int number, int count) {
+        return new Chosen(number, new Bucket(grouping.keyOf(number), count, List.of()));
+    }
+
+    Counts count(Matches docs) throws IOException {
+
+        List<Counts> shares = aggregator.workers.run(
+                docs.parts(),
+                grouping.isShared() ? docs.count() : 0,
+                () -> new Counts(grouping, docs.count(), aggregator.budget),
+                (part, counts) -> {
+                    FieldReader values = aggregator.open(part, column, missing);
+                    Grouping.Grouper grouper = grouping.open(part.segment(), values);
+                    Window scratch = new Window();
+                    for (Matches.Run run : part.runs()) {
+                        aggregator.read(values, run, scratch, batch -> counts.add(grouper.group(batch)));
+                    }
+                });
+        shares.subList(1, shares.size()).forEach(shares.getFirst()::absorb);
+        return shares.getFirst();
+    }
+
+    List<Bucket> descend(List<Chosen> chosen, List<Aggregation> children, Matches docs) throws IOException {
+        List<Matches> within = children.isEmpty() ? null : divide(chosen, docs);
+        List<Bucket> done = new ArrayList<>();
+        for (Chosen bucket : chosen) {
+            done.add(aggregator.finish(
+                    bucket.counted().key(),
+                    bucket.counted().documents(),
+                    children,
+                    within == null ? docs : within.get(done.size())));
+        }
+        return done;
+    }
+
+    /** The documents of each chosen bucket. */
+    private List<Matches> divide(List<Chosen> chosen, Matches docs) throws IOException {
+        aggregator.budget.hold(2L * BUCKET_BYTES * chosen.size());
+        Window window = new Window();
+        IntIntHashMap places = new IntIntHashMap(chosen.size());
+        List<Matches> within = new ArrayList<>();
+        List<IntArrayList> pending = new ArrayList<>();
+        for (Chosen bucket : chosen) {
+            places.put(bucket.number(), within.size());
+            within.add(new Matches(aggregator.budget::hold));
+            pending.add(new IntArrayList());
+        }
+        for (Matches.Part part : docs.parts()) {
+            FieldReader values = aggregator.open(part, column, missing);
+            Grouping.Grouper grouper = grouping.open(part.segment(), values);
+            for (Matches.Run run : part.runs()) {
+                long heldBefore = aggregator.budget.heldBytes();
+                aggregator.read(values, run, window, batch -> {
+                    Entries grouped = grouper.group(batch);
+                    long added = 0;
+                    for (int i = 0; i < grouped.size; i++) {
+                        int place = places.getOrDefault((int) grouped.values[i], -1);
+                        if (place >= 0) {
+                            pending.get(place).add(grouped.docs[i]);
+                            added++;
+                        }
+                    }
+                    aggregator.budget.hold(Integer.BYTES * added);
+                });
+                aggregator.budget.hold(heldBefore - aggregator.budget.heldBytes());
+                for (int place = 0; place < within.size(); place++) {
+                    IntArrayList found = pending.get(place);
+                    if (!found.isEmpty()) {
+                        window.reset(run.base(), run.end()).set(found.buffer, 0, found.size());
+                        within.get(place).add(part.segment(), window);
+                        pending.set(place, new IntArrayList());
+                    }
+                }
+            }
+        }
+        return within;
+    }
+}

@@ -1,0 +1,27 @@
+package dev.shardlog.index.aggregations;
+
+import dev.shardlog.index.columns.Entries;
+import dev.shardlog.index.hits.FieldReader;
+import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.query.model.Key;
+import java.io.IOException;
+
+/** Says which buckets of an aggregation a value belongs to. Buckets have small numbers, from 0 up. */
+interface Grouping {
+    /** Turns a batch of documents' values into their buckets. No pair is repeated, and each bucket's documents rise. */
+    interface Grouper {
+        Entries group(Entries values) throws IOException;
+    }
+
+    Grouper open(SearchedSegment segment, FieldReader values) throws IOException;
+
+    /** Every bucket that has been given so far has a lower number. */
+    int size();
+
+    Key keyOf(int bucket);
+
+    /** Whether several threads may use it at once. */
+    default boolean isShared() {
+        return false;
+    }
+}

@@ -1,0 +1,94 @@
+package dev.shardlog.index.aggregations;
+
+import dev.shardlog.index.matching.Budget;
+import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.query.model.Key;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.util.ArrayUtil;
+
+/**
+ * Numbers the terms of the keywords that are aggregated, alike in all segments, so that a facet counts into one array. A
+ * dictionary only grows. When they take too much in all, later searches start new ones. Any thread may call.
+ */
+public final class TermDictionaries {
+    static final int TERM_BYTES = 160;
+
+    private volatile long mostBytes;
+    private final Map<String, TermDictionary> byField = new ConcurrentHashMap<>();
+    private final AtomicLong bytes = new AtomicLong();
+    private final AtomicLong serials = new AtomicLong();
+
+    public TermDictionaries(long mostBytes) {
+        this.mostBytes = mostBytes;
+    }
+
+    public void resize(long most) {
+        mostBytes = most;
+        count(0);
+    }
+
+    private void count(long more) {
+        if (bytes.addAndGet(more) > mostBytes) {
+            bytes.set(0);
+            byField.clear();
+        }
+    }
+
+    TermDictionary of(String field) {
+        return byField.computeIfAbsent(field, first -> {
+            bytes.addAndGet(TERM_BYTES + 2L * field.length());
+            return new TermDictionary();
+        });
+    }
+
+    private record Numbering(long dictionary) {}
+
+    /** The terms of one field. Common ones are met first, so their numbers are low and their counts lie together. */
+    final class TermDictionary {
+        private final Numbering numbering = new Numbering(serials.incrementAndGet());
+        private final Map<Key, Integer> ids = new ConcurrentHashMap<>();
+        private volatile Key[] keys = new Key[1];
+        private volatile int size;
+
+        int size() {
+            return size;
+        }
+
+        Key keyOf(int id) {
+            // Reading the size orders this after the term's arrival, however its number got here.
+            return keys[Objects.checkIndex(id, size)];
+        }
+
+        /** @param budget pays for a new term, so that one search cannot fill the heap */
+        int idOf(Key key, Budget budget) {
+            Integer known = ids.get(key);
+            if (known != null) {
+                return known;
+            }
+            budget.hold(TERM_BYTES + key.termBytes());
+            count(TERM_BYTES + key.termBytes());
+            return add(key);
+        }
+
+        private synchronized int add(Key key) {
+            return ids.computeIfAbsent(key, first -> {
+                int id = size;
+                Key[] grown = ArrayUtil.grow(keys, id + 1);
+                grown[id] = key;
+                keys = grown;
+                size = id + 1;
+                return id;
+            });
+        }
+
+        /** For each of a segment's own terms, 0 until it is first met, and then its number here plus 1. */
+        AtomicIntegerArray idsIn(SearchedSegment segment, int builtTerms) throws IOException {
+            return segment.cached(numbering, () -> new AtomicIntegerArray(builtTerms), known -> 4L * known.length());
+        }
+    }
+}

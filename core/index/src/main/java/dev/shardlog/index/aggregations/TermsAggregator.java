@@ -1,0 +1,62 @@
+package dev.shardlog.index.aggregations;
+
+import dev.shardlog.index.aggregations.Bucketing.Chosen;
+import dev.shardlog.index.store.Schema;
+import dev.shardlog.query.aggregations.Aggregation;
+import dev.shardlog.query.aggregations.Buckets;
+import dev.shardlog.query.aggregations.TermsAggregation;
+import dev.shardlog.query.model.SearchColumn;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** Computes a {@code terms}: the buckets that may be shown, and a bound on the rest. */
+final class TermsAggregator {
+    private TermsAggregator() {}
+
+    static Buckets run(Aggregator aggregator, TermsAggregation terms, List<Aggregation> children, Matches docs)
+            throws IOException {
+        SearchColumn column = terms.column();
+        Bucketing source = new Bucketing(
+                aggregator,
+                column,
+                terms.missing(),
+                column.hasTerms()
+                        ? new TermGrouping(
+                                aggregator.dictionaries.of(Schema.scoped(aggregator.scope.index(), column.path())),
+                                terms.missing(),
+                                aggregator.budget)
+                        : new NumberGrouping(number -> number, column.isReal(), 0, 1, aggregator.budget));
+        Counts counts = source.count(docs);
+        Counts shown = terms.minDocuments() == 0 ? source.count(aggregator.everything()) : counts;
+        int wanted = terms.candidates();
+        Comparator<Chosen> order = Comparator.comparing(Chosen::counted, terms.roughOrder());
+        // One more than is wanted tells how many documents those left out can have.
+        PriorityQueue<Chosen> worstFirst = new PriorityQueue<>(order.reversed());
+        boolean commonestFirst = terms.keepsCommonest();
+        shown.forEach((number, anywhere) -> {
+            Chosen bucket = source.choose(number, counts.of(number));
+            if (worstFirst.size() <= wanted) {
+                worstFirst.add(bucket);
+                return 1;
+            }
+            if (order.compare(bucket, worstFirst.element()) < 0) {
+                worstFirst.remove();
+                worstFirst.add(bucket);
+            }
+            return commonestFirst ? (int) worstFirst.element().counted().documents() : 1;
+        });
+        // A term with no documents may still be shown, so leaving one out is an error too.
+        long error = worstFirst.size() > wanted
+                ? Math.max(1, worstFirst.remove().counted().documents())
+                : 0;
+        List<Chosen> kept = worstFirst.stream().sorted(order).toList();
+        aggregator.budget.countBuckets(kept.size());
+        long others = counts.sum()
+                - kept.stream()
+                        .mapToLong(bucket -> bucket.counted().documents())
+                        .sum();
+        return new Buckets(source.descend(kept, children, docs), others, error);
+    }
+}

@@ -1,0 +1,147 @@
+package dev.shardlog.index.hits;
+
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Values;
+import dev.shardlog.index.columns.Bounds;
+import dev.shardlog.index.columns.ColumnReader;
+import dev.shardlog.index.columns.Entries;
+import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.store.Schema;
+import dev.shardlog.query.model.Key;
+import dev.shardlog.query.model.SearchColumn;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's reader of a field to sort or aggregate by, in one segment. It gives a keyword's term numbers, a boolean's 0
+ * and 1, and the longs and the doubles of a dynamic number as one column of doubles.
+ */
+public final class FieldReader {
+    /** Stands for the keyword of a document that has none. */
+    public static final int NO_TERM = -1;
+
+    private static final int BATCH = 512;
+    private static final BytesRef TRUE = new BytesRef("true");
+
+    private final ColumnReader column;
+    private final @Nullable LongUnaryOperator convert;
+
+    /** The doubles of a dynamic number, if {@code column} has its longs. */
+    private final @Nullable ColumnReader reals;
+
+    private final @Nullable Long missing;
+    private final Entries first = new Entries();
+    private final Entries second = new Entries();
+    private final Entries joined = new Entries();
+
+    FieldReader(ColumnReader numbers) {
+        this(numbers, null, null, null);
+    }
+
+    private FieldReader(
+            ColumnReader column,
+            @Nullable LongUnaryOperator convert,
+            @Nullable ColumnReader reals,
+            @Nullable Long missing) {
+        this.column = column;
+        this.convert = convert;
+        this.reals = reals;
+        this.missing = missing;
+    }
+
+    /** @param missing the value of a document that has none */
+    public static FieldReader of(SearchedSegment segment, String index, SearchColumn column, @Nullable Key missing)
+            throws IOException {
+        String field = Schema.scoped(index, column.path());
+        Long otherwise = missing == null ? null : column.hasTerms() ? NO_TERM : (Long) missing.number();
+        if (column.type() == FieldType.BOOLEAN) {
+            ColumnReader terms = segment.column(field, true);
+            long[] truths = new long[terms.column().termCount()];
+            for (int number = 0; number < truths.length; number++) {
+                truths[number] = terms.termOf(number).equals(TRUE) ? 1 : 0;
+            }
+            return new FieldReader(terms, number -> truths[(int) number], null, otherwise);
+        }
+        if (!column.mixedIn().contains(index)) {
+            return new FieldReader(segment.column(field, column.hasTerms()), null, null, otherwise);
+        }
+        String realsField = Field.realsOf(field);
+        return segment.mayHave(field)
+                ? new FieldReader(
+                        segment.column(field, false),
+                        whole -> Values.ordered((double) whole),
+                        segment.mayHave(realsField) ? segment.column(realsField, false) : null,
+                        otherwise)
+                : new FieldReader(segment.column(realsField, false), null, null, otherwise);
+    }
+
+    /** For a keyword's terms. */
+    public ColumnReader column() {
+        return column;
+    }
+
+    /** Like {@link ColumnReader#read}. */
+    public void read(int[] docs, int count, IOConsumer<Entries> batches) throws IOException {
+        if (convert == null && missing == null) {
+            column.read(docs, count, batches);
+            return;
+        }
+        for (int from = 0; from < count; from += BATCH) {
+            int[] some = Arrays.copyOfRange(docs, from, Math.min(count, from + BATCH));
+            readAll(column, some, first);
+            for (int i = 0; convert != null && i < first.size; i++) {
+                first.values[i] = convert.applyAsLong(first.values[i]);
+            }
+            if (reals != null) {
+                readAll(reals, some, second);
+            }
+            join(some);
+            batches.accept(joined);
+        }
+    }
+
+    private static void readAll(ColumnReader reader, int[] docs, Entries into) throws IOException {
+        into.size = 0;
+        reader.read(docs, docs.length, batch -> into.addAll(batch, 0, batch.size));
+    }
+
+    private void join(int[] docs) {
+        joined.size = 0;
+        int inFirst = 0;
+        int inSecond = 0;
+        for (int doc : docs) {
+            int start = joined.size;
+            for (; inFirst < first.size && first.docs[inFirst] == doc; inFirst++) {
+                joined.add(doc, first.values[inFirst]);
+            }
+            for (; inSecond < second.size && second.docs[inSecond] == doc; inSecond++) {
+                joined.add(doc, second.values[inSecond]);
+            }
+            if (joined.size > start + 1) {
+                Arrays.sort(joined.values, start, joined.size);
+            } else if (joined.size == start && missing != null) {
+                joined.add(doc, missing);
+            }
+        }
+    }
+
+    /** No document in the block that has this one has a higher number, or else a lower one, counting {@code none} for none. */
+    long bound(int doc, boolean highest, long none) {
+        Bounds bounds = column.column().bounds();
+        long bound = highest ? bounds.greatest(doc) : bounds.least(doc);
+        if (convert != null && bounds.least(doc) <= bounds.greatest(doc)) {
+            // A boolean's term numbers are in no order.
+            bound = column.column().hasTerms() ? (highest ? 1 : 0) : convert.applyAsLong(bound);
+        }
+        if (reals != null) {
+            Bounds others = reals.column().bounds();
+            bound = highest ? Math.max(bound, others.greatest(doc)) : Math.min(bound, others.least(doc));
+        }
+        return !bounds.hasGaps(doc) ? bound : highest ? Math.max(bound, none) : Math.min(bound, none);
+    }
+}

@@ -1,0 +1,338 @@
+package dev.shardlog.index.hits;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.index.columns.DocSet;
+import dev.shardlog.index.matching.Budget;
+import dev.shardlog.index.matching.Matcher;
+import dev.shardlog.index.matching.ScoreFilter;
+import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.matching.Window;
+import dev.shardlog.index.store.Schema;
+import dev.shardlog.query.hits.Paging;
+import dev.shardlog.query.model.Key;
+import dev.shardlog.query.model.SearchColumn;
+import dev.shardlog.query.model.SortOrder;
+import dev.shardlog.query.model.TieOrder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's first hits. It narrows each batch of matches by their {@linkplain Level ranks}, a level at a time, and reads
+ * the keys only of the few that are left. The last level is the hash of the {@link TieOrder}.
+ */
+public final class TopHits {
+    private static final SortOrder BEST_FIRST = new SortOrder(
+            SortOrder.By.SCORE, new SearchColumn("_score", FieldType.FLOAT, List.of(), List.of()), true, false, 0);
+
+    /** Ranking so few takes less than ruling some out. */
+    private static final int FEW = 64;
+
+    /** @param keys one for each level */
+    public record Candidate(SearchedSegment segment, int doc, float score, List<Key> keys) {}
+
+    /** Rising documents, and their scores if the search has any. */
+    private static final class Batch {
+        int[] docs = new int[0];
+        float[] scores = new float[0];
+        long[] ranks = new long[0];
+        int size;
+
+        void add(Batch other, int place) {
+            docs = ArrayUtil.grow(docs, size + 1);
+            scores = ArrayUtil.grow(scores, size + 1);
+            docs[size] = other.docs[place];
+            scores[size++] = other.scoreAt(place);
+        }
+
+        float scoreAt(int place) {
+            return place < scores.length ? scores[place] : Float.NaN;
+        }
+    }
+
+    private final String index;
+    private final List<SortOrder> orders;
+    private final List<Key> after;
+    private final int wanted;
+    private final Budget budget;
+    private final PriorityQueue<Candidate> worstFirst;
+    private final Batch given = new Batch();
+    private final Batch later = new Batch();
+    private final Batch[] tied;
+    private final @Nullable Level[] levels;
+    private long[] cutting = new long[0];
+    private @Nullable SearchedSegment segment;
+    private @Nullable Matcher matcher;
+    private @Nullable ScoreFilter rivals;
+
+    public TopHits(String index, Paging page, Budget budget) {
+        this.index = index;
+        this.orders = page.sort().isEmpty() ? List.of(BEST_FIRST) : page.sort();
+        this.after = page.after();
+        this.wanted = page.top();
+        this.budget = budget;
+        this.worstFirst = new PriorityQueue<>(Collections.reverseOrder(this::compare));
+        this.levels = new Level[orders.size() + 1];
+        this.tied = Stream.generate(Batch::new).limit(levels.length).toArray(Batch[]::new);
+    }
+
+    public void enter(SearchedSegment next, Matcher itsMatcher) {
+        segment = next;
+        matcher = itsMatcher;
+        rivals = null;
+        Arrays.fill(levels, null);
+    }
+
+    /** A level is opened when it is first needed, which for the later ones may be never. */
+    private Level level(int depth) throws IOException {
+        Level level = levels[depth];
+        if (level == null) {
+            level = open(depth, requireNonNull(segment));
+            levels[depth] = level;
+        }
+        return level;
+    }
+
+    private Level open(int depth, SearchedSegment in) throws IOException {
+        if (depth == orders.size()) {
+            return new NumberLevel(new FieldReader(in.column(Schema.TIE, false)), false, 0);
+        }
+        SortOrder order = orders.get(depth);
+        return switch (order.by()) {
+            case SCORE -> Level.ofScores(requireNonNull(matcher));
+            case ID -> Level.ofIds(in);
+            case COLUMN -> {
+                FieldReader values = FieldReader.of(in, index, order.column(), null);
+                yield order.column().hasTerms()
+                        ? new TermLevel(values.column(), order)
+                        : new NumberLevel(values, order.greatest(), order.missing());
+            }
+        };
+    }
+
+    /** Ranks are turned by this, so that the lower always comes first. */
+    private long flipOf(int depth) {
+        return depth < orders.size() && orders.get(depth).descending() ? -1L : 0;
+    }
+
+    /** Whether documents with this rank go on to the next level. Equal hashes are left to the ids. */
+    private boolean isTie(int depth, long turnedRank) throws IOException {
+        return depth < orders.size() && level(depth).isExact(turnedRank ^ flipOf(depth));
+    }
+
+    private long rankOf(int depth, List<Key> keys) throws IOException {
+        return level(depth).rankOf(keys.get(depth)) ^ flipOf(depth);
+    }
+
+    private long[] rank(int depth, Batch batch) throws IOException {
+        long[] ranks = ArrayUtil.growNoCopy(batch.ranks, batch.size);
+        batch.ranks = ranks;
+        level(depth).rank(batch.docs, batch.scores, batch.size, ranks);
+        long flip = flipOf(depth);
+        for (int i = 0; i < batch.size; i++) {
+            ranks[i] ^= flip;
+        }
+        return ranks;
+    }
+
+    /** Removes documents that cannot displace the last hit, without reading them. They need not be matches. */
+    public void ruleOut(Window window) throws IOException {
+        if (worstFirst.size() < wanted || window.size() <= FEW) {
+            return;
+        }
+        Candidate last = worstFirst.element();
+        Matcher scoring = requireNonNull(matcher);
+        if (isBestFirst(orders.getFirst())) {
+            rivals = rivals != null ? rivals : scoring.rivals();
+            if (scoring.bestScore() > last.score()) {
+                rivals.retain(window, last.score());
+                return;
+            }
+        }
+        if (window.isMarked() && window.size() > window.wordCount()) {
+            ruleOutBlocks(window, last.keys());
+        }
+    }
+
+    private static boolean isBestFirst(SortOrder order) {
+        return order.by() == SortOrder.By.SCORE && order.descending();
+    }
+
+    private void ruleOutBlocks(Window window, List<Key> last) throws IOException {
+        long[] words = window.words();
+        long[] undecided = window.spare().set(window).words();
+        boolean goesOn = true;
+        for (int depth = 0; goesOn; depth++) {
+            Level level = level(depth);
+            long flip = flipOf(depth);
+            long limit = rankOf(depth, last);
+            boolean anyTied = level.isUniform() && (level.bound(window.base(), flip != 0) ^ flip) == limit;
+            for (int i = 0, count = anyTied ? 0 : window.wordCount(); i < count; i++) {
+                if (undecided[i] != 0) {
+                    long best = level.bound(window.base() + i * Long.SIZE, flip != 0) ^ flip;
+                    words[i] = best > limit ? 0 : words[i];
+                    undecided[i] = best == limit ? undecided[i] : 0;
+                    anyTied |= best == limit;
+                }
+            }
+            goesOn = anyTied && isTie(depth, limit);
+        }
+    }
+
+    /** Takes some rising matches. */
+    public void collect(int[] docs, float[] scores, int count) throws IOException {
+        given.docs = docs;
+        given.scores = scores;
+        given.size = count;
+        Batch batch = after.isEmpty() ? given : thoseAfter(given);
+        choose(0, batch, wanted, worstFirst.size() < wanted ? null : worstFirst.element());
+    }
+
+    /** It passes over the documents that tie with {@code search_after}. */
+    private Batch thoseAfter(Batch all) throws IOException {
+        FixedBitSet kept = new FixedBitSet(all.size);
+        Batch undecided = all;
+        for (int depth = 0; depth < after.size() && undecided.size > 0; depth++) {
+            long[] ranks = rank(depth, undecided);
+            long limit = rankOf(depth, after);
+            boolean exact = isTie(depth, limit);
+            Batch equal = tied[depth];
+            equal.size = 0;
+            for (int i = 0, place = 0; i < undecided.size; i++) {
+                int doc = undecided.docs[i];
+                int order = ranks[i] != limit || exact
+                        ? Long.compare(ranks[i], limit)
+                        : orders.get(depth).compare(level(depth).keyOf(doc, undecided.scoreAt(i)), after.get(depth));
+                if (order > 0) {
+                    place = DocSet.gallop(all.docs, place, all.size, doc);
+                    kept.set(place);
+                } else if (order == 0) {
+                    equal.add(undecided, i);
+                }
+            }
+            undecided = equal;
+        }
+        later.size = 0;
+        kept.forEach(0, all.size, 0, place -> later.add(all, place));
+        return later;
+    }
+
+    /**
+     * Offers the first few of some documents that tie on all earlier levels.
+     *
+     * @param last the last hit, if it ties with them too
+     */
+    private void choose(int depth, Batch batch, int few, @Nullable Candidate last) throws IOException {
+        if (batch.size == 0) {
+            return;
+        }
+        long[] ranks = rank(depth, batch);
+        long limit = last == null ? Long.MAX_VALUE : rankOf(depth, last.keys());
+        long cut = cut(ranks, batch.size, few, limit);
+        boolean goesOn = isTie(depth, cut);
+        Batch equal = tied[depth];
+        equal.size = 0;
+        int offered = 0;
+        for (int i = 0; i < batch.size; i++) {
+            if (ranks[i] > cut) {
+                continue;
+            }
+            if (ranks[i] == cut && goesOn) {
+                equal.add(batch, i);
+            } else {
+                offer(batch.docs[i], batch.scoreAt(i));
+                offered++;
+            }
+        }
+        choose(depth + 1, equal, few - offered, cut == limit ? last : null);
+    }
+
+    /** The rank of the last of the first few, or the limit if that is lower. */
+    private long cut(long[] ranks, int count, int few, long limit) {
+        if (count < few) {
+            return limit;
+        }
+        cutting = ArrayUtil.growNoCopy(cutting, 2 * few);
+        long cut = limit;
+        int size = 0;
+        // From the end, since later documents are newer, and newest first is a common order.
+        for (int i = count - 1; i >= 0; i--) {
+            if (ranks[i] < cut) {
+                cutting[size++] = ranks[i];
+                if (size == 2 * few) {
+                    Arrays.sort(cutting, 0, size);
+                    size = few;
+                    cut = cutting[few - 1];
+                }
+            }
+        }
+        Arrays.sort(cutting, 0, size);
+        return size < few ? cut : cutting[few - 1];
+    }
+
+    private void offer(int doc, float score) throws IOException {
+        Key[] keys = new Key[levels.length];
+        for (int depth = 0; depth < keys.length; depth++) {
+            keys[depth] = level(depth).keyOf(doc, score);
+        }
+        Candidate hit = new Candidate(requireNonNull(segment), doc, score, Arrays.asList(keys));
+        long bytes = termBytesOf(hit) - keep(hit);
+        if (bytes != 0) {
+            budget.borrow(bytes);
+        }
+    }
+
+    /** Returns the bytes of the terms of whichever hit it has no room for. */
+    private long keep(Candidate hit) {
+        if (worstFirst.size() == wanted && compare(hit, worstFirst.element()) > 0) {
+            return termBytesOf(hit);
+        }
+        worstFirst.add(hit);
+        return worstFirst.size() > wanted ? termBytesOf(worstFirst.remove()) : 0;
+    }
+
+    private static long termBytesOf(Candidate hit) {
+        long bytes = 0;
+        for (Key key : hit.keys()) {
+            bytes += key.termBytes();
+        }
+        return bytes;
+    }
+
+    private int compare(Candidate one, Candidate other) {
+        for (int depth = 0; depth < levels.length; depth++) {
+            Key mine = one.keys().get(depth);
+            Key theirs = other.keys().get(depth);
+            int order = depth < orders.size() ? orders.get(depth).compare(mine, theirs) : mine.compareTo(theirs);
+            if (order != 0) {
+                return order;
+            }
+        }
+        return TieOrder.compare(idOf(one), idOf(other));
+    }
+
+    private static String idOf(Candidate hit) {
+        try {
+            return hit.segment().leaf().documents().id(hit.doc());
+        } catch (IOException unreadable) {
+            throw new UncheckedIOException(unreadable);
+        }
+    }
+
+    public void absorb(TopHits other) {
+        other.worstFirst.forEach(this::keep);
+    }
+
+    public List<Candidate> inOrder() {
+        return worstFirst.stream().sorted(this::compare).toList();
+    }
+}

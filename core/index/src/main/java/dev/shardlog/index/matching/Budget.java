@@ -1,0 +1,84 @@
+package dev.shardlog.index.matching;
+
+import dev.shardlog.query.aggregations.Aggregation;
+import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.model.SourceFiltering;
+import dev.shardlog.runtime.Failure;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What one search may use on one indexer. Any thread may call. */
+public final class Budget {
+    private static final long MAX_HELD_BYTES = 128 << 20;
+
+    /** A step is visiting a document or reading a value. Counting them bounds the time without a clock. */
+    private static final long MAX_STEPS = 200_000_000;
+
+    public final SourceFiltering filtering = new SourceFiltering();
+
+    private final SearchMemory.Reservation memory;
+    private final long mostAnswerBytes;
+    private final AtomicLong answerBytes = new AtomicLong();
+    private final AtomicLong heldBytes = new AtomicLong();
+    private final AtomicLong borrowedBytes = new AtomicLong();
+    private final AtomicLong steps = new AtomicLong();
+    private final AtomicLong buckets = new AtomicLong();
+
+    public Budget(SearchMemory.Reservation memory, long mostAnswerBytes) {
+        this.memory = memory;
+        this.mostAnswerBytes = mostAnswerBytes;
+    }
+
+    /** Counts the work of aggregating. */
+    public void spend(long work) {
+        if (steps.addAndGet(work) > MAX_STEPS) {
+            throw Failure.invalid("the aggregations read over " + MAX_STEPS
+                    + " documents and values on one indexer, which is the limit");
+        }
+    }
+
+    /** Counts buckets that are being filled. A negative number gives some back. */
+    public void hold(long bytes) {
+        if (heldBytes.addAndGet(bytes) > MAX_HELD_BYTES) {
+            throw Failure.invalid(
+                    "the aggregations need over " + (MAX_HELD_BYTES >> 20)
+                            + " MiB on one indexer, which is the limit; narrow the query, or group by a field with fewer values");
+        }
+        memory.add(bytes);
+    }
+
+    public long heldBytes() {
+        return heldBytes.get();
+    }
+
+    /** Counts what it takes to search one index, until {@link #endIndex}. */
+    public void borrow(long bytes) {
+        borrowedBytes.addAndGet(bytes);
+        memory.add(bytes);
+    }
+
+    public void endIndex() {
+        memory.add(-borrowedBytes.getAndSet(0));
+    }
+
+    /** Counts buckets of the answer. */
+    public void countBuckets(int more) {
+        if (buckets.addAndGet(more) > Aggregation.MAX_BUCKETS) {
+            throw Aggregation.tooManyBuckets();
+        }
+    }
+
+    /** Counts a part of the answer. */
+    public void keep(long bytes) {
+        if (answerBytes.addAndGet(bytes) > mostAnswerBytes) {
+            throw new Failure(
+                    Failure.Kind.TOO_LARGE,
+                    "the hits and buckets of one indexer need over " + mostAnswerBytes
+                            + " bytes, which is the limit; ask for fewer");
+        }
+        memory.add(bytes);
+    }
+
+    public long answerBytes() {
+        return answerBytes.get();
+    }
+}

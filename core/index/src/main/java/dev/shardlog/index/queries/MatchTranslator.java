@@ -1,0 +1,89 @@
+package dev.shardlog.index.queries;
+
+import dev.shardlog.index.matching.BoolClause;
+import dev.shardlog.index.matching.Clause;
+import dev.shardlog.index.matching.DisMaxClause;
+import dev.shardlog.index.store.Analyzers;
+import dev.shardlog.query.queries.Match;
+import dev.shardlog.query.queries.Query;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.apache.lucene.index.Term;
+
+/** Translates a {@code match}, and the fields that a {@code cross_fields} blends. */
+final class MatchTranslator {
+    private MatchTranslator() {}
+
+    static Clause translate(Translator translator, Match match, boolean scored) throws IOException {
+        List<Clause> clauses = new ArrayList<>();
+        for (Analyzers.Word word : Analyzers.words(match.analysis(), match.text(), Query.MAX_CLAUSES + 1)) {
+            clauses.add(
+                    match.fuzziness() != null
+                            ? FuzzyTranslator.translate(
+                                    translator,
+                                    match.fields().getFirst().path(),
+                                    word.text(),
+                                    match.fuzziness(),
+                                    scored)
+                            : inAnyField(translator, match, word.text(), scored));
+        }
+        if (clauses.size() <= 1) {
+            return clauses.isEmpty() ? translator.translate(match.wordless(), scored) : clauses.getFirst();
+        }
+        return match.all()
+                ? new BoolClause(
+                        clauses,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        match.minimum().of(0))
+                : BoolClause.anyOf(clauses, match.minimum().of(clauses.size()));
+    }
+
+    /**
+     * A word counts as common in every field if it is common in one, or a brand's name would score highest in the
+     * titles that mention it in passing. Each field where it is less frequent counts it as slightly commoner still.
+     */
+    private static Clause inAnyField(Translator translator, Match match, String word, boolean scored)
+            throws IOException {
+        List<Term> terms = new ArrayList<>();
+        NavigableSet<Long> frequencies = new TreeSet<>();
+        for (Match.Weighted field : match.fields()) {
+            translator.within(field.boost());
+            terms.add(translator.term(field.path(), word, scored));
+            frequencies.add(scored ? translator.vocabulary().frequency(terms.getLast()) : 0);
+        }
+        // As in OpenSearch, it is no commoner than the sparsest field that has it has words.
+        long most = Long.MAX_VALUE;
+        for (Term term : terms) {
+            most = scored && translator.vocabulary().frequency(term) > 0
+                    ? Math.min(most, translator.vocabulary().words(term.field()))
+                    : most;
+        }
+        List<Clause> any = new ArrayList<>();
+        for (int i = 0; i < terms.size(); i++) {
+            Term term = terms.get(i);
+            float factor = scored
+                    ? translator
+                            .vocabulary()
+                            .reweigh(
+                                    term,
+                                    Math.min(
+                                            most,
+                                            frequencies.last()
+                                                    + frequencies
+                                                            .tailSet(
+                                                                    translator
+                                                                            .vocabulary()
+                                                                            .frequency(term),
+                                                                    false)
+                                                            .size()))
+                    : 1;
+            any.add(translator.termClause(term, match.fields().get(i).boost() * factor, scored));
+        }
+        return any.size() == 1 ? any.getFirst() : new DisMaxClause(any, match.tieBreaker());
+    }
+}

@@ -1,0 +1,55 @@
+package dev.shardlog.index.queries;
+
+import dev.shardlog.index.matching.BoolClause;
+import dev.shardlog.index.matching.Clause;
+import dev.shardlog.index.matching.LuceneClause;
+import dev.shardlog.index.matching.TermClause;
+import dev.shardlog.index.matching.Window;
+import dev.shardlog.index.store.Analyzers;
+import dev.shardlog.query.queries.MatchPhrase;
+import dev.shardlog.query.queries.Query;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.similarities.Similarity;
+
+/** Translates a {@code match_phrase}. */
+final class PhraseTranslator {
+    /** A phrase remembers the score of each match in a window. */
+    private static final int BYTES_PER_SCORE = 16;
+
+    private PhraseTranslator() {}
+
+    static Clause translate(Translator translator, MatchPhrase phrase, boolean scored) throws IOException {
+        PhraseQuery.Builder builder = new PhraseQuery.Builder().setSlop(phrase.slop());
+        List<Term> terms = new ArrayList<>();
+        for (Analyzers.Word word : Analyzers.words(phrase.analysis(), phrase.text(), Query.MAX_CLAUSES + 1)) {
+            terms.add(translator.term(phrase.path(), word.text(), scored));
+            builder.add(terms.getLast(), word.position());
+        }
+        if (terms.size() <= 1) {
+            return terms.isEmpty()
+                    ? translator.translate(phrase.wordless(), scored)
+                    : translator.termClause(terms.getFirst(), 1, scored);
+        }
+        Similarity.SimScorer similarity = scored ? translator.vocabulary().similarity(translator.boost(), terms) : null;
+        if (similarity != null) {
+            long matches = Math.min(Window.MOST_DOCS, translator.largestSegment());
+            for (Term term : terms) {
+                matches = Math.min(matches, translator.vocabulary().frequency(term));
+            }
+            translator.budget().borrow(BYTES_PER_SCORE * matches);
+        }
+        Clause inOrder = new LuceneClause(
+                new BoostQuery(builder.build(), translator.boost()),
+                translator.vocabulary()::searcherOf,
+                similarity == null ? 0 : similarity.score(Float.MAX_VALUE, 1));
+        // Only the documents that have every word are worth their positions.
+        List<Clause> each =
+                terms.stream().<Clause>map(term -> new TermClause(term, null)).toList();
+        return new BoolClause(List.of(inOrder), each, List.of(), List.of(), 0);
+    }
+}

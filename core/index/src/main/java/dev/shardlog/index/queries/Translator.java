@@ -1,0 +1,198 @@
+package dev.shardlog.index.queries;
+
+import dev.shardlog.index.columns.Ranges;
+import dev.shardlog.index.matching.Budget;
+import dev.shardlog.index.matching.Clause;
+import dev.shardlog.index.matching.ConstantClause;
+import dev.shardlog.index.matching.DisMaxClause;
+import dev.shardlog.index.matching.LuceneClause;
+import dev.shardlog.index.matching.TermClause;
+import dev.shardlog.index.matching.ValueClause;
+import dev.shardlog.index.matching.Wanted;
+import dev.shardlog.index.matching.Window;
+import dev.shardlog.index.store.Schema;
+import dev.shardlog.query.queries.Bool;
+import dev.shardlog.query.queries.Boost;
+import dev.shardlog.query.queries.ConstantScore;
+import dev.shardlog.query.queries.DisMax;
+import dev.shardlog.query.queries.Exists;
+import dev.shardlog.query.queries.Fuzzy;
+import dev.shardlog.query.queries.Ids;
+import dev.shardlog.query.queries.Match;
+import dev.shardlog.query.queries.MatchAll;
+import dev.shardlog.query.queries.MatchNone;
+import dev.shardlog.query.queries.MatchPhrase;
+import dev.shardlog.query.queries.NumberRange;
+import dev.shardlog.query.queries.Numbers;
+import dev.shardlog.query.queries.Query;
+import dev.shardlog.query.queries.Query.Access;
+import dev.shardlog.query.queries.ScoredTerm;
+import dev.shardlog.query.queries.TermPrefix;
+import dev.shardlog.query.queries.TermRange;
+import dev.shardlog.query.queries.Terms;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.util.Accountable;
+
+/** Turns the queries for one index into clauses. Fields are scoped to their index, so they find nothing of another. */
+public final class Translator {
+    private static final int MAX_CLAUSES = Query.MAX_CLAUSES;
+
+    /** Finding a word's spellings takes milliseconds. */
+    private static final int MAX_FUZZY_WORDS = 128;
+
+    /** Boosts are multiplied and added as floats, and must not overflow. */
+    private static final double MAX_BOOST = 1e30;
+
+    private final String index;
+    private final Vocabulary vocabulary;
+    private final Budget budget;
+    private final int largestSegment;
+
+    /** The product of the boosts around the clause in hand, and of those of them that are above 1. */
+    private float boost = 1;
+
+    private double growth = 1;
+    private int words;
+    private int fuzzyWords;
+
+    public Translator(String index, Vocabulary vocabulary, Budget budget, int largestSegment) {
+        this.budget = budget;
+        this.largestSegment = largestSegment;
+        this.index = index;
+        this.vocabulary = vocabulary;
+    }
+
+    public static Failure tooManyClauses() {
+        return Failure.invalid("a query may have at most " + MAX_CLAUSES
+                + " clauses, counting each word in each field, and each spelling of a fuzzy word");
+    }
+
+    public Clause everything() {
+        return new TermClause(new Term(Schema.INDEX, index), null);
+    }
+
+    public Clause translate(Query query, boolean scored) throws IOException {
+        return switch (query) {
+            case Bool bool -> BoolTranslator.translate(this, bool, scored);
+            case Boost boosted -> boosted(boosted, scored);
+            case ConstantScore constant -> constant(translate(constant.query(), false), scored);
+            case DisMax any -> new DisMaxClause(translate(any.queries(), scored), any.tieBreaker());
+            case Exists(String path) -> constant(ExistsTranslator.translate(this, scoped(path)), scored);
+            case Fuzzy fuzzy -> FuzzyTranslator.translate(this, fuzzy.path(), fuzzy.term(), fuzzy.fuzziness(), scored);
+            case Ids ids -> constant(TermsTranslator.translate(this, ids), scored);
+            case Match match -> MatchTranslator.translate(this, match, scored);
+            case MatchAll() -> constant(everything(), scored);
+            case MatchNone() -> Clause.NOTHING;
+            case MatchPhrase phrase -> PhraseTranslator.translate(this, phrase, scored);
+            case NumberRange range -> constant(RangeTranslator.translate(this, range), scored);
+            case Numbers numbers -> constant(TermsTranslator.translate(this, numbers), scored);
+            case TermPrefix prefix -> constant(RangeTranslator.translate(this, prefix), scored);
+            case ScoredTerm(String path, String term) -> termClause(term(path, term, scored), 1, scored);
+            case TermRange range -> constant(RangeTranslator.translate(this, range), scored);
+            case Terms terms -> constant(TermsTranslator.translate(this, terms), scored);
+        };
+    }
+
+    Vocabulary vocabulary() {
+        return vocabulary;
+    }
+
+    Budget budget() {
+        return budget;
+    }
+
+    int largestSegment() {
+        return largestSegment;
+    }
+
+    float boost() {
+        return boost;
+    }
+
+    void countFuzzyWord() {
+        if (++fuzzyWords > MAX_FUZZY_WORDS) {
+            throw Failure.invalid("a query may have at most " + MAX_FUZZY_WORDS + " fuzzy words, counting each field");
+        }
+    }
+
+    Clause constant(Clause matching, boolean scored) {
+        return scored ? new ConstantClause(matching, boost) : matching;
+    }
+
+    private Clause boosted(Boost boosted, boolean scored) throws IOException {
+        float outer = boost;
+        double outerGrowth = growth;
+        growth = within(boosted.factor());
+        boost *= boosted.factor();
+        Clause clause = translate(boosted.query(), scored);
+        boost = outer;
+        growth = outerGrowth;
+        return clause;
+    }
+
+    double within(float factor) {
+        double product = growth * Math.max(1, factor);
+        if (product > MAX_BOOST) {
+            throw Failure.invalid("the boosts around a clause may multiply to at most " + MAX_BOOST);
+        }
+        return product;
+    }
+
+    List<Clause> translate(List<Query> queries, boolean scored) throws IOException {
+        List<Clause> translated = new ArrayList<>();
+        for (Query query : queries) {
+            translated.add(translate(query, scored));
+        }
+        return translated;
+    }
+
+    Term term(String path, String text, boolean scored) throws IOException {
+        if (++words > MAX_CLAUSES) {
+            throw tooManyClauses();
+        }
+        Term term = new Term(scoped(path), text);
+        if (scored) {
+            vocabulary.frequency(term);
+        }
+        return term;
+    }
+
+    Clause termClause(Term term, float factor, boolean scored) {
+        return new TermClause(term, scored ? vocabulary.similarity(boost * factor, List.of(term)) : null);
+    }
+
+    Clause values(String path, Access access, Wanted wanted, Supplier<Clause> postings) {
+        return switch (access) {
+            case INDEX -> postings.get();
+            case COLUMN -> new ValueClause(scoped(path), wanted, null);
+            case BOTH -> new ValueClause(scoped(path), wanted, postings.get());
+        };
+    }
+
+    /** Only numbers without a column have points. */
+    Clause numbers(String path, Access access, Ranges ranges, Supplier<org.apache.lucene.search.Query> points) {
+        return access == Access.INDEX
+                ? spanning(points.get())
+                : new ValueClause(scoped(path), Wanted.numbers(ranges), null);
+    }
+
+    /** Such a query may gather a bit for every document of a segment, and one of terms has an automaton. */
+    Clause spanning(org.apache.lucene.search.Query query) {
+        budget.borrow(largestSegment / Byte.SIZE + (query instanceof Accountable sized ? sized.ramBytesUsed() : 0));
+        return lucene(query);
+    }
+
+    Clause lucene(org.apache.lucene.search.Query query) {
+        budget.borrow(2L * Math.min(Window.MOST_DOCS, largestSegment) / Byte.SIZE);
+        return new LuceneClause(query, vocabulary::searcherOf, 0);
+    }
+
+    String scoped(String name) {
+        return Schema.scoped(index, name);
+    }
+}

@@ -1,0 +1,93 @@
+package dev.shardlog.query.aggregations;
+
+import dev.shardlog.query.model.SearchMemory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Adds up what the indexers found for the aggregations of one search, and words it. */
+public final class AggregationMerger {
+
+    /** An object with a few members: its nodes, and their text. */
+    private static final int OBJECT_BYTES = 512;
+
+    private static final int STATS_BYTES = 1024;
+    private static final int SUM_BYTES = 256;
+
+    /** Writing a bucket is so much dearer than adding one up. */
+    private static final int WRITING_TIMES = 4;
+
+    private final boolean typedKeys;
+    private final SearchMemory.Reservation memory;
+    private int buckets;
+    private boolean improvable;
+
+    public AggregationMerger(boolean typedKeys, SearchMemory.Reservation memory) {
+        this.memory = memory;
+        this.typedKeys = typedKeys;
+    }
+
+    /** Whether the buckets that a thorough search would add could change what was written. */
+    public boolean isImprovable() {
+        return improvable;
+    }
+
+    void markImprovable() {
+        improvable = true;
+    }
+
+    /** @param parts for each part, a result for each aggregation */
+    public void write(ObjectNode into, List<Aggregation> aggregations, List<List<Partial>> parts) {
+        for (int i = 0; i < aggregations.size(); i++) {
+            Aggregation aggregation = aggregations.get(i);
+            List<Partial> results = at(i, parts);
+            String type = aggregation.shape().type();
+            long sumBytes = Buckets.countAmong(results) * SUM_BYTES;
+            memory.add((type.equals("stats") ? STATS_BYTES : OBJECT_BYTES) + sumBytes);
+            countText(aggregation.name());
+            ObjectNode json = into.putObject((typedKeys ? type + "#" : "") + aggregation.name());
+            aggregation.shape().merge(this, json, aggregation.children(), results);
+            memory.add(-sumBytes);
+        }
+    }
+
+    /** A string is shared, but each place where it is written takes its bytes, twice over. */
+    void countText(@Nullable String text) {
+        memory.add(text == null ? 0 : 6L * text.length());
+    }
+
+    /** About how many buckets {@link #write} will handle; {@link Integer#MAX_VALUE} if that is not easily told. */
+    public static long bucketsIn(List<Aggregation> aggregations, List<List<Partial>> parts) {
+        double buckets = 0;
+        for (int i = 0; i < aggregations.size(); i++) {
+            Aggregation aggregation = aggregations.get(i);
+            if (!aggregation.children().isEmpty()) {
+                return Integer.MAX_VALUE;
+            }
+            List<Partial> results = at(i, parts);
+            buckets += Buckets.countAmong(results)
+                    + WRITING_TIMES * (1 + aggregation.shape().bucketsToWrite(results));
+        }
+        return buckets < Integer.MAX_VALUE ? (long) buckets : Integer.MAX_VALUE;
+    }
+
+    /** Adds a bucket to an array of them, or under its key to an object. */
+    static ObjectNode addBucket(JsonNode list, String key) {
+        return list instanceof ArrayNode array ? array.addObject() : ((ObjectNode) list).putObject(key);
+    }
+
+    /** Writes the count of a bucket, and the aggregations within it. */
+    void fill(ObjectNode bucket, List<Aggregation> children, MergedBucket sum) {
+        if (++buckets > Aggregation.MAX_BUCKETS) {
+            throw Aggregation.tooManyBuckets();
+        }
+        memory.add(OBJECT_BYTES);
+        write(bucket.put("doc_count", sum.documents), children, sum.children);
+    }
+
+    static List<Partial> at(int aggregation, List<List<Partial>> parts) {
+        return parts.stream().map(part -> part.get(aggregation)).toList();
+    }
+}

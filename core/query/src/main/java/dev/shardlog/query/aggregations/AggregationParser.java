@@ -1,0 +1,123 @@
+package dev.shardlog.query.aggregations;
+
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.model.Key;
+import dev.shardlog.query.model.SearchColumn;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads the {@code aggs} of a search. */
+public final class AggregationParser {
+    /** The members of a request that it reads. */
+    public static final List<String> KEYS = List.of("aggs", "aggregations");
+
+    private static final int MAX_AGGREGATIONS = 256;
+    private static final int MAX_DEPTH = 8;
+
+    private final List<Mapping> mappings;
+    private final List<JsonNode> filters = new ArrayList<>();
+    private final List<String> columns = new ArrayList<>();
+    private int aggregations;
+
+    public AggregationParser(List<Mapping> mappings) {
+        this.mappings = mappings;
+    }
+
+    /** The queries of the {@code filter} aggregations so far, which each index reads in its own way. */
+    public List<JsonNode> filters() {
+        return filters;
+    }
+
+    /** The paths that the aggregations so far read. */
+    public List<String> columns() {
+        return columns;
+    }
+
+    public List<Aggregation> parse(JsonNode search) {
+        return parseWithin(search, 0);
+    }
+
+    private List<Aggregation> parseWithin(JsonNode parent, int depth) {
+        if (parent.has("aggs") && parent.has("aggregations")) {
+            throw Failure.invalid("use [aggs] or [aggregations], not both");
+        }
+        JsonNode json = parent.get(parent.has("aggs") ? "aggs" : "aggregations");
+        return json == null
+                ? List.of()
+                : Json.members("aggs", json).stream()
+                        .map(named -> parse(named.getKey(), named.getValue(), depth + 1))
+                        .toList();
+    }
+
+    private Aggregation parse(String name, JsonNode json, int depth) {
+        if (++aggregations > MAX_AGGREGATIONS || depth > MAX_DEPTH) {
+            throw Failure.invalid(
+                    "a search may have at most " + MAX_AGGREGATIONS + " aggregations, " + MAX_DEPTH + " levels deep");
+        }
+        if (!name.matches("[^\\[\\]>]{1,255}")) {
+            throw Failure.invalid("the name of an aggregation needs 1 to 255 characters other than '[', ']' and '>'");
+        }
+        Json.members(name, json);
+        List<Aggregation> children = parseWithin(json, depth);
+        Map.Entry<String, JsonNode> only =
+                Json.onlyMember(name, Json.object().setAll((ObjectNode) json).without(KEYS));
+        String kind = only.getKey();
+        JsonNode body = only.getValue();
+        Aggregation.Shape shape = switch (kind) {
+            case "filter" -> new FilterAggregation(slotFor(body));
+            case "histogram" -> HistogramAggregation.parse(this, body);
+            case "min", "max", "avg", "sum" ->
+                MetricAggregation.parse(this, kind, body, Statistic.valueOf(kind.toUpperCase(Locale.ROOT)));
+            case "range" -> RangeAggregation.parse(this, body);
+            case "stats" -> MetricAggregation.parse(this, kind, body, null);
+            case "terms" -> TermsAggregation.parse(this, body, children);
+            case "value_count" -> MetricAggregation.parse(this, kind, body, Statistic.COUNT);
+            default -> throw Failure.invalid("aggregation [" + kind + "] is not supported");
+        };
+        if (shape.mostBuckets() == 0 && !children.isEmpty()) {
+            throw Failure.invalid("[" + name + "] is a [" + kind + "], which cannot hold other aggregations");
+        }
+        return new Aggregation(name, shape, children);
+    }
+
+    /** Notes a query among the {@link #filters}, and returns its place there. */
+    int slotFor(JsonNode query) {
+        filters.add(query);
+        return filters.size() - 1;
+    }
+
+    SearchColumn columnOf(JsonNode body) {
+        String path = Json.scalar("field", body.path("field"));
+        columns.add(path);
+        SearchColumn column = SearchColumn.find(mappings, path);
+        SearchColumn real = column.withFractions(mappings);
+        return !real.equals(column) && Json.number(body, "missing", 0) % 1 != 0 ? real : column;
+    }
+
+    SearchColumn numbersOf(String kind, JsonNode body, boolean takesAnyNumber) {
+        SearchColumn column = columnOf(body);
+        FieldType type = column.type();
+        if (type == FieldType.KEYWORD || (!takesAnyNumber && (type == FieldType.DATE || type == FieldType.BOOLEAN))) {
+            throw Failure.invalid(
+                    "[" + kind + "] is not supported on [" + column.path() + "], which is a " + type.label());
+        }
+        return type == null ? new SearchColumn(column.path(), FieldType.DOUBLE) : column;
+    }
+
+    static @Nullable Key missingOf(SearchColumn column, JsonNode body) {
+        if (!body.has("missing")) {
+            return null;
+        }
+        String text = Json.scalar("missing", body.get("missing"));
+        // It stands for no stored value, so it keeps its precision.
+        return column.isReal() ? Key.ofReal(Json.number(body, "missing", 0)) : column.parse(text);
+    }
+}

@@ -1,0 +1,174 @@
+package dev.shardlog.query.aggregations;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.aggregations.Buckets.Bucket;
+import dev.shardlog.query.model.Key;
+import dev.shardlog.query.model.SearchColumn;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.WireName;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A bucket for each value.
+ *
+ * @param candidates how many buckets each indexer returns at first
+ * @param thoroughCandidates how many it returns if those did not settle the answer
+ */
+@WireName("Terms")
+public record TermsAggregation(
+        SearchColumn column,
+        @Nullable Key missing,
+        int size,
+        int minDocuments,
+        List<BucketOrder> order,
+        int candidates,
+        int thoroughCandidates)
+        implements Aggregation.Shape {
+    private static final int THOROUGH_CANDIDATES = 20_000;
+    private static final int MAX_ORDERS = 8;
+
+    /** Whether indexers keep their most frequent terms, so that the merged counts may be too low. */
+    public boolean keepsCommonest() {
+        return order.getFirst().by() == BucketOrder.By.COUNT && order.getFirst().descending();
+    }
+
+    boolean canAskForMore() {
+        return thoroughCandidates > candidates;
+    }
+
+    TermsAggregation withCandidates(int count) {
+        return new TermsAggregation(column, missing, size, minDocuments, order, count, thoroughCandidates);
+    }
+
+    /** The order of buckets, as far as it is known without their children. */
+    public Comparator<Bucket> roughOrder() {
+        return comparing(order.stream()
+                .takeWhile(level -> level.by() != BucketOrder.By.METRIC)
+                .toList());
+    }
+
+    static Comparator<Bucket> comparing(List<BucketOrder> levels) {
+        Comparator<Bucket> all = Comparator.comparing(Bucket::key);
+        for (BucketOrder level : levels.reversed()) {
+            Comparator<Bucket> first = level::compare;
+            all = first.thenComparing(all);
+        }
+        return all;
+    }
+
+    static TermsAggregation parse(AggregationParser parser, JsonNode body, List<Aggregation> children) {
+        Json.allow("terms", body, "field", "missing", "size", "shard_size", "min_doc_count", "order");
+        SearchColumn column = parser.columnOf(body);
+        int size = Json.count(body, "size", 10);
+        if (size == 0) {
+            throw Failure.invalid("[size] of [terms] must be at least 1");
+        }
+        int minDocuments = Json.count(body, "min_doc_count", 1);
+        List<BucketOrder> order = Json.elements(body.path("order")).stream()
+                .map(level -> BucketOrder.parse(level, children))
+                .toList();
+        if (order.size() > MAX_ORDERS) {
+            throw Failure.invalid("[order] may have at most " + MAX_ORDERS + " levels");
+        }
+        BucketOrder first =
+                order.isEmpty() ? new BucketOrder(BucketOrder.By.COUNT, true, 0, Statistic.COUNT) : order.getFirst();
+        // In any other order, no indexer can tell which of its buckets will be shown.
+        boolean canChoose = first.by() == BucketOrder.By.KEY
+                ? minDocuments <= 1
+                : first.by() == BucketOrder.By.COUNT && first.descending();
+        int usual = (int) Math.min(Integer.MAX_VALUE, 2L * size + 50);
+        int candidates = Math.max(size, Json.count(body, "shard_size", usual));
+        int thorough = body.has("shard_size") ? candidates : Math.max(candidates, THOROUGH_CANDIDATES);
+        return new TermsAggregation(
+                column,
+                AggregationParser.missingOf(column, body),
+                size,
+                minDocuments,
+                order.isEmpty() ? List.of(first) : order,
+                canChoose ? candidates : Integer.MAX_VALUE,
+                canChoose ? thorough : Integer.MAX_VALUE);
+    }
+
+    @Override
+    public String type() {
+        return column.hasTerms() ? "sterms" : column.isReal() ? "dterms" : "lterms";
+    }
+
+    @Override
+    public int mostBuckets() {
+        return canAskForMore() ? candidates : size;
+    }
+
+    @Override
+    public double bucketsToWrite(List<Partial> parts) {
+        return size;
+    }
+
+    @Override
+    public void merge(AggregationMerger merger, ObjectNode json, List<Aggregation> children, List<Partial> parts) {
+        Map<Key, MergedBucket> sums = MergedBucket.byKey(parts);
+        Comparator<Bucket> whole = comparing(order);
+        PriorityQueue<Bucket> first = new PriorityQueue<>(whole.reversed());
+        sums.forEach((key, sum) -> {
+            if (sum.documents >= minDocuments) {
+                Bucket bucket = forOrdering(key, sum, children.size());
+                if (first.size() < size) {
+                    first.add(bucket);
+                } else if (!first.isEmpty() && whole.compare(bucket, first.element()) < 0) {
+                    first.remove();
+                    first.add(bucket);
+                }
+            }
+        });
+        List<Bucket> shown = first.stream().sorted(whole).toList();
+        long error = keepsCommonest()
+                ? Buckets.among(parts).mapToLong(Buckets::error).sum()
+                : 0;
+        boolean settled = error == 0 || isSettled(shown, sums, error);
+        if (!settled && canAskForMore()) {
+            merger.markImprovable();
+        }
+        long all = Buckets.among(parts).mapToLong(Buckets::otherDocuments).sum()
+                + sums.values().stream().mapToLong(sum -> sum.documents).sum();
+        json.put("doc_count_error_upper_bound", settled ? 0 : error);
+        json.put(
+                "sum_other_doc_count",
+                all - shown.stream().mapToLong(Bucket::documents).sum());
+        ArrayNode list = json.putArray("buckets");
+        for (Bucket bucket : shown) {
+            merger.countText(bucket.key().term());
+            ObjectNode element = list.addObject().set("key", column.render(bucket.key()));
+            column.putReadable(element, "key", bucket.key().number());
+            merger.fill(element, children, requireNonNull(sums.get(bucket.key())));
+        }
+    }
+
+    /** Whether every bucket that is shown is complete, and no other could reach the last of them. */
+    private boolean isSettled(List<Bucket> shown, Map<Key, MergedBucket> sums, long error) {
+        long bar = shown.size() == size ? shown.getLast().documents() : minDocuments;
+        return error < bar
+                && sums.values().stream()
+                        .allMatch(sum -> sum.knownError == error || sum.documents + error - sum.knownError < bar);
+    }
+
+    private static Bucket forOrdering(Key key, MergedBucket sum, int children) {
+        return new Bucket(
+                key,
+                sum.documents,
+                children == 0
+                        ? List.of()
+                        : IntStream.range(0, children)
+                                .<Partial>mapToObj(child -> Stats.of(AggregationMerger.at(child, sum.children)))
+                                .toList());
+    }
+}

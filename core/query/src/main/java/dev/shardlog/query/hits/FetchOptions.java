@@ -1,0 +1,37 @@
+package dev.shardlog.query.hits;
+
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.model.SourceFilter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What to read of the hits, once they are chosen.
+ *
+ * @param source null for none
+ * @param from the hits from this place on, and below {@code to}, need their sources. The others' may be left empty
+ */
+public record FetchOptions(@Nullable SourceFilter source, boolean withVersion, boolean withSeqNo, int from, int to) {
+    /** The members of a request that it reads. */
+    public static final List<String> KEYS = List.of("_source", "version", "seq_no_primary_term");
+
+    public static final FetchOptions IDS = new FetchOptions(null, false, false, 0, 0);
+
+    public static FetchOptions parse(JsonNode json, Paging page) {
+        return new FetchOptions(
+                SourceFilter.parse(json.path("_source")),
+                Json.flag(json, "version", false),
+                Json.flag(json, "seq_no_primary_term", false),
+                Math.min(page.from(), page.top()),
+                page.top());
+    }
+
+    public FetchOptions between(int first, int end) {
+        return new FetchOptions(source, withVersion, withSeqNo, first, end);
+    }
+
+    public boolean covers(int place) {
+        return place >= from && place < to;
+    }
+}

@@ -1,0 +1,84 @@
+package dev.shardlog.query.hits;
+
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.writes.Conditions;
+import dev.shardlog.documents.writes.Document;
+import dev.shardlog.query.model.SearchMemory;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
+
+/** Writes the hits of a reply, so that their sources, which are most of it, are copied once and never decoded. */
+public final class HitWriter {
+    /** Holds a source's place. JSON has no zero byte, since strings escape it. */
+    private static final RawValue PLACE = new RawValue("\0");
+
+    /** A hit's nodes, and their text. */
+    private static final int HIT_BYTES = 768;
+
+    private final List<String> names;
+    private final SearchMemory.Reservation memory;
+    private final List<byte[]> sources = new ArrayList<>();
+    private int sourceBytes;
+
+    /** @param names of the indexes, in the order of the search's scopes */
+    public HitWriter(List<String> names, SearchMemory.Reservation memory) {
+        this.names = names;
+        this.memory = memory;
+    }
+
+    /** Adds a hit to a list. Hits must be added in the order in which they stand in the reply. */
+    public void add(ArrayNode hits, int scope, SearchHit hit, Paging page, FetchOptions fetch) {
+        count(hit);
+        ObjectNode json = hits.addObject().put("_index", names.get(scope));
+        Document document = hit.document();
+        json.put("_id", document.id());
+        if (fetch.withVersion()) {
+            json.put("_version", document.version());
+        }
+        if (fetch.withSeqNo()) {
+            json.put("_seq_no", document.seqNo()).put("_primary_term", Conditions.PRIMARY_TERM);
+        }
+        json.put("_score", page.scored() ? Float.valueOf(hit.score()) : null);
+        if (fetch.source() != null) {
+            putSource(json, document.source());
+        }
+        for (int level = 0; level < page.sort().size(); level++) {
+            json.withArrayProperty("sort")
+                    .add(page.sort().get(level).render(hit.sort().get(level)));
+        }
+    }
+
+    private void count(SearchHit hit) {
+        memory.add(HIT_BYTES
+                + hit.document().source().length
+                + hit.sort().stream().mapToLong(key -> 64 + 2 * key.termBytes()).sum());
+    }
+
+    private void putSource(ObjectNode hit, byte[] source) {
+        hit.putRawValue("_source", PLACE);
+        sources.add(source);
+        sourceBytes += source.length;
+    }
+
+    public byte[] write(ObjectNode json) {
+        byte[] frame = Json.write(json);
+        if (sources.isEmpty()) {
+            return frame;
+        }
+        ByteBuffer whole = ByteBuffer.allocate(frame.length - sources.size() + sourceBytes);
+        Iterator<byte[]> next = sources.iterator();
+        int copied = 0;
+        for (int at = 0; next.hasNext(); at++) {
+            if (frame[at] == 0) {
+                whole.put(frame, copied, at - copied).put(next.next());
+                copied = at + 1;
+            }
+        }
+        return whole.put(frame, copied, frame.length - copied).array();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.shardlog.query.hits;
+
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.model.Key;
+import dev.shardlog.query.model.SortOrder;
+import dev.shardlog.query.model.TieOrder;
+import dev.shardlog.runtime.Failure;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
+
+/**
+ * Which hits a search wants.
+ *
+ * @param sort empty for falling scores
+ * @param after the sort values of the hit before the first, or none
+ * @param from how many of the first hits the reply leaves out
+ * @param top how many of the first hits to find
+ * @param countUpTo matches past this many need not be counted
+ */
+public record Paging(
+        List<SortOrder> sort,
+        List<Key> after,
+        int from,
+        int top,
+        int countUpTo,
+        boolean withTotal,
+        boolean trackScores) {
+    /** The members of a request that it reads. */
+    public static final List<String> KEYS =
+            List.of("from", "size", "sort", "search_after", "track_total_hits", "track_scores");
+
+    /** No hits, and an exact count. */
+    public static final Paging COUNT = new Paging(List.of(), List.of(), 0, 0, Integer.MAX_VALUE, true, false);
+
+    private static final int MAX_WINDOW = 10_000;
+    private static final int DEFAULT_COUNT_UP_TO = 10_000;
+
+    public static Paging parse(List<Mapping> mappings, JsonNode json) {
+        int from = Json.count(json, "from", 0);
+        int size = Json.count(json, "size", 10);
+        if ((long) from + size > MAX_WINDOW) {
+            throw Failure.invalid("[from] + [size] is " + ((long) from + size) + "; the limit is " + MAX_WINDOW);
+        }
+        JsonNode track = json.path("track_total_hits");
+        track = track.isValueNode() && track.asString("").equals("-1") ? BooleanNode.FALSE : track;
+        int countUpTo = track.isBoolean()
+                ? (track.booleanValue() ? Integer.MAX_VALUE : 0)
+                : Json.count(json, "track_total_hits", DEFAULT_COUNT_UP_TO);
+        List<SortOrder> sort = SortOrder.parse(mappings, json.path("sort"));
+        return new Paging(
+                sort,
+                json.has("search_after") ? after(sort, json.get("search_after"), from) : List.of(),
+                from,
+                size == 0 ? 0 : from + size,
+                countUpTo,
+                !track.isBoolean() || track.booleanValue(),
+                Json.flag(json, "track_scores", false));
+    }
+
+    private static List<Key> after(List<SortOrder> sort, JsonNode values, int from) {
+        if (sort.isEmpty() || !values.isArray() || values.size() != sort.size() || from > 0) {
+            throw Failure.invalid(
+                    "[search_after] needs a [sort] by more than the score, a value for each of its levels, and no [from]");
+        }
+        return IntStream.range(0, sort.size())
+                .mapToObj(level -> sort.get(level).parseAfter(values.get(level)))
+                .toList();
+    }
+
+    public Paging withTop(int hits) {
+        return new Paging(sort, after, from, hits, countUpTo, withTotal, trackScores);
+    }
+
+    /** The paths that it reads from columns. */
+    public Stream<String> columns() {
+        return sort.stream().map(level -> level.column().path());
+    }
+
+    /** Whether hits get scores. */
+    public boolean scored() {
+        return top > 0
+                && (sort.isEmpty() || trackScores || sort.stream().anyMatch(level -> level.by() == SortOrder.By.SCORE));
+    }
+
+    public boolean isBestFirst() {
+        return sort.isEmpty() || sort.getFirst().isBestFirst();
+    }
+
+    /** The order of hits. Those of one id in several indexes may be equal. */
+    public int compare(SearchHit one, SearchHit other) {
+        int order = sort.isEmpty() ? Float.compare(other.score(), one.score()) : 0;
+        for (int level = 0; order == 0 && level < sort.size(); level++) {
+            order = sort.get(level).compare(one.sort().get(level), other.sort().get(level));
+        }
+        return order != 0
+                ? order
+                : TieOrder.compare(one.document().id(), other.document().id());
+    }
+}

@@ -1,0 +1,55 @@
+package dev.shardlog.query.queries;
+
+import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.runtime.WireName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Some of the words that analysis finds in the text.
+ *
+ * @param fields a word may be in any of them, and they are scored as if they were one
+ * @param tieBreaker how much a word counts in the fields other than its best
+ * @param wordless what to find if the text has no words
+ */
+@WireName("Match")
+public record Match(
+        List<Weighted> fields,
+        float tieBreaker,
+        Analysis analysis,
+        String text,
+        boolean all,
+        MinimumMatch minimum,
+        @Nullable Fuzziness fuzziness,
+        Query wordless)
+        implements Query {
+    /** A text field, and how much a word counts there. */
+    public record Weighted(String path, float boost) {}
+
+    static Query parse(FieldQueries fields, String path, JsonNode json) {
+        MatchOptions.allow("match", json, MatchOptions.FOR_WORDS);
+        return on(fields, path, MatchOptions.parse(json, false));
+    }
+
+    static Query on(FieldQueries fields, String path, MatchOptions options) {
+        return options.onField(fields, path, analysis -> of(List.of(new Weighted(path, 1)), 0, analysis, options));
+    }
+
+    static Match of(List<Weighted> fields, float tieBreaker, Analysis analysis, MatchOptions options) {
+        return new Match(
+                fields,
+                tieBreaker,
+                analysis,
+                options.text(),
+                options.all(),
+                options.minimum(),
+                options.fuzziness(),
+                options.wordless());
+    }
+
+    @Override
+    public boolean needsStatistics(boolean scored) {
+        return scored || fuzziness != null;
+    }
+}

@@ -1,0 +1,85 @@
+package dev.shardlog.query.queries;
+
+import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+
+/** Reads a {@code multi_match}, as a {@link DisMax} of its fields. */
+final class MultiMatchParser {
+    private enum Type {
+        BEST_FIELDS,
+        MOST_FIELDS,
+        CROSS_FIELDS,
+        PHRASE
+    }
+
+    private final FieldQueries fields;
+
+    MultiMatchParser(FieldQueries fields) {
+        this.fields = fields;
+    }
+
+    Query parse(JsonNode options) {
+        MatchOptions.allow("multi_match", options, MatchOptions.FOR_WORDS, "fields", "type", "tie_breaker", "slop");
+        Type type = Json.choice(options, "type", Type.BEST_FIELDS);
+        Map<String, Float> patterns = patternsOf(Json.scalars("fields", options.path("fields")));
+        MatchOptions match = MatchOptions.parse(options, patterns.containsKey("*"));
+        if (match.fuzziness() != null && (type == Type.CROSS_FIELDS || type == Type.PHRASE)) {
+            throw Failure.invalid("[fuzziness] is not supported with type [" + Json.label(type) + "]");
+        }
+        float tieBreaker = DisMax.parseTieBreaker(options, type == Type.MOST_FIELDS ? 1 : 0);
+        List<Query> any = new ArrayList<>();
+        Map<Analysis, List<Match.Weighted>> blended = new EnumMap<>(Analysis.class);
+        boosts(patterns).forEach((path, boost) -> {
+            Field field = path.equals("_id") ? null : fields.leaf(path);
+            if (type == Type.CROSS_FIELDS && field != null && field.type() == FieldType.TEXT) {
+                blended.computeIfAbsent(match.analysisOf(field), analysis -> new ArrayList<>())
+                        .add(new Match.Weighted(path, boost));
+            } else {
+                any.add(new Boost(
+                        type == Type.PHRASE ? MatchPhrase.on(fields, path, match) : Match.on(fields, path, match),
+                        boost));
+            }
+        });
+        blended.forEach((analysis, group) -> any.add(
+                group.size() > 1
+                        ? Match.of(group, tieBreaker, analysis, match)
+                        : new Boost(
+                                Match.on(fields, group.getFirst().path(), match),
+                                group.getFirst().boost())));
+        return new DisMax(any, tieBreaker);
+    }
+
+    /** Reads fields such as {@code title^3} and {@code attributes.*}. Of one that is listed twice, the last boost stands. */
+    private Map<String, Float> patternsOf(List<String> listed) {
+        Map<String, Float> patterns = new TreeMap<>();
+        for (String weighted : listed.isEmpty() ? List.of("*") : listed) {
+            int caret = weighted.indexOf('^');
+            fields.countClause();
+            patterns.put(
+                    caret < 0 ? weighted : weighted.substring(0, caret),
+                    caret < 0 ? 1 : Boost.parseFactor(weighted.substring(caret + 1)));
+        }
+        return patterns;
+    }
+
+    /** A field that several patterns fit gets all their boosts. */
+    private Map<String, Float> boosts(Map<String, Float> patterns) {
+        Map<String, Float> boosts = new TreeMap<>();
+        patterns.forEach((pattern, boost) -> {
+            for (String path : pattern.contains("*") ? fields.matching(pattern) : List.of(pattern)) {
+                fields.countClause();
+                boosts.merge(path, boost, (one, other) -> one * other);
+            }
+        });
+        return boosts;
+    }
+}

@@ -1,0 +1,20 @@
+package dev.shardlog.query.queries;
+
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.runtime.WireName;
+import tools.jackson.databind.JsonNode;
+
+/** One term, as it is, scored by its rarity. */
+@WireName("ScoredTerm")
+public record ScoredTerm(String path, String term) implements Query {
+    /** Reads a {@code term}, which is scored only on some types of field. */
+    static Query parse(FieldQueries fields, String path, JsonNode options) {
+        Json.allow("term", options, "value", "boost");
+        return fields.equalTo(path, Json.scalar("value", options.path("value")));
+    }
+
+    @Override
+    public boolean needsStatistics(boolean scored) {
+        return scored;
+    }
+}

@@ -1,0 +1,25 @@
+package dev.shardlog.query.queries;
+
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.WireName;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@WireName("Terms")
+public record Terms(String path, Access access, List<String> terms) implements Query {
+    static Query parse(FieldQueries fields, JsonNode body) {
+        Json.members("terms", body);
+        ObjectNode rest = Json.object().setAll((ObjectNode) body);
+        if (!rest.path("boost").isArray()) {
+            rest.remove("boost");
+        }
+        Map.Entry<String, JsonNode> clause = Json.onlyMember("terms", rest);
+        if (!clause.getValue().isArray()) {
+            throw Failure.invalid("[terms] needs an array of values; looking them up in a document is not supported");
+        }
+        return fields.anyOf(clause.getKey(), Json.scalars("terms", clause.getValue()));
+    }
+}
