@@ -116,6 +116,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [A review of the design](review.md) | What was written twice, what nothing used, and what was left |
 | [Second readings](readings) | Each protocol was read line by line by someone who had not written it |
 | [Simulating everything](simulating-everything.md) | Gateways and indexers run in the simulator, and faults are aimed until a missing guard shows |
+| [Tiers of tests](test-tiers.md) | Slow classes are tagged, and classes run side by side in separate JVMs |
 | [The retail catalog](retail-catalog.md) | What it costs beside a real one, and how its searches are judged |
 | [What the new checks cost](cost-of-safety.md) | A few percent of the indexers' CPU, spread thinly, and a cold start that was won back |
 | [What the fixes of 0.4.0 cost](cost-of-correctness.md) | Release 0.3.0 against the new code, on one machine |

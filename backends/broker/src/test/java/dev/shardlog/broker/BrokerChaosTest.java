@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Seeded runs in which segments are written, cut, taken over and trimmed amid lost messages, pauses, partitions, power
  * losses and bad disks. {@code -Dseeds=5000} runs more of them, and {@code -Dseed=N} starts at that one.
  */
+@Tag("slow")
 class BrokerChaosTest {
     static LongStream seeds() {
         long first = Long.getLong("seed", 0);

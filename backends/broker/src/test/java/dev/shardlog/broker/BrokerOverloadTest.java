@@ -11,11 +11,13 @@ import dev.shardlog.testkit.OverloadTrial;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three brokers whose loops are a hundred times slower than real ones. */
+@Tag("slow")
 class BrokerOverloadTest {
     private static final StorageTuning STORAGE = new StorageTuning(
             4 << 20,

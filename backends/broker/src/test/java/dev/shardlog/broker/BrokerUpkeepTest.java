@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Refilling, mending and freeing. */
+@Tag("slow")
 class BrokerUpkeepTest {
     private final Scene scene = new Scene();
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * One service at the default retention and S3's speed, with a 256th of the bytes: of its load, its memory and its objects.
  * So requests and times are those of the full size.
  */
+@Tag("slow")
 class CatchUpTest {
     private static final int SCALE = 256;
 

@@ -14,9 +14,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Three services whose loops are twenty times slower than real ones, at S3's speed. */
+@Tag("slow")
 class OverloadTest {
     private static final double CALM = 4e6;
 

@@ -21,11 +21,13 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Appends, cuts, takeovers, reads and trims under random faults, late listings and damage. {@code -Dseeds=N} runs more. */
+@Tag("slow")
 class RandomRunTest {
     private static final int SHARDS = 5;
     private static final int SERVICES = 3;

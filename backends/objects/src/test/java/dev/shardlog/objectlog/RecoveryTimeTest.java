@@ -9,11 +9,13 @@ import dev.shardlog.testkit.TestAppender;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long a dead service's tail takes to find, in simulated time at S3's speed. {@code -Dtrials=200} is steadier. */
+@Tag("slow")
 class RecoveryTimeTest {
     @Test
     void theFenceAndTheScanOverlap() {

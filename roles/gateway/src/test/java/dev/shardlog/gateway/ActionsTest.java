@@ -17,9 +17,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The document API up to the log. What applying does is tested with real indexers. */
+@Tag("slow")
 class ActionsTest {
     private static final String BULK = "{'index':{'_id':'a'}}\n{}\n{'index':{'_id':'b'}}\n{\n";
 

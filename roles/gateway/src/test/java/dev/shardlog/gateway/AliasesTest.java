@@ -14,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class AliasesTest {
     private static final String SWAP = """
             {'actions': [{'remove': {'index': 'shop-1', 'alias': 'live', 'must_exist': true}},

@@ -32,6 +32,7 @@ import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
+@Tag("slow")
 class ConsoleTest {
     @AutoClose
     private final Served served = new Served();

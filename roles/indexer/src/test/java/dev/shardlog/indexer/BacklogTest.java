@@ -13,9 +13,11 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.Directory;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A leader and its followers replay a log that rewrites every document several times, with merges, transfers and snapshots. */
+@Tag("slow")
 class BacklogTest {
     private static final int DOCUMENTS = 4000;
     private static final int REWRITES = 6;

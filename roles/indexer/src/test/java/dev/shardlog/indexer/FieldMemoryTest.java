@@ -15,9 +15,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Lucene's heap grows with fields times segments, which an indexer keeps within its budget. */
+@Tag("slow")
 class FieldMemoryTest {
     private static final String ALL = "{\"match_all\":{}}";
     private static final String OAK = "{\"match\":{\"f0\":\"oak\"}}";

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Four copies of one partition, while a write arrives every 10 ms. Times are simulated. */
+@Tag("slow")
 class FollowingTest {
     private static final List<String> ALL = List.of("indexer-1", "indexer-2", "indexer-3", "indexer-4");
     private static final String QUERY = """

@@ -25,11 +25,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters large enough that nodes relay the metadata's commands. Node 0 is the relay of nodes 16 to 31. */
+@Tag("slow")
 final class FeedTreeTest {
     private final Rig rig = Rig.running(1, 3, MetadataTuning.DEFAULT);
     private final List<SimNode> nodes = new ArrayList<>();

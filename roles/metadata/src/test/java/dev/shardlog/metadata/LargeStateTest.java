@@ -40,10 +40,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A stalled consumer keeps every segment, and 2.7 million of them pass the largest message. */
+@Tag("slow")
 final class LargeStateTest {
     private static final int SHARDS = 4096;
     private static final int ROLLS = 680;

@@ -19,12 +19,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Clients commit and sync while faults are drawn from a seed. Set {@code -Dmetadata.seeds} for a longer run, and
  * {@code -Dmetadata.firstSeed} to replay one.
  */
+@Tag("slow")
 final class RandomFaultsTest {
     @Test
     void nothingAcknowledgedIsLostAndEveryCopyAgrees() {

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A disk that release 0.2.0 wrote, a file to a line. Keys k10 to k29 were put, with as many bytes as their number, and
  * a sheet lists 16 of them. Then k10 was deleted and its tombstone went. The tombstone of k11 is still there.
  */
+@Tag("slow")
 class OldDiskFormatTest {
     private static SimDisk oldDisk(SimStore store) throws IOException {
         SimDisk disk = store.emptyDisk();

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Each test forces one way in which three copies could go wrong. */
+@Tag("slow")
 class ReplicationTest {
     private final SimStore store = new SimStore(1, 3);
     private final World world = store.world;

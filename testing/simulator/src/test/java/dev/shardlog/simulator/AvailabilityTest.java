@@ -20,12 +20,14 @@ import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard takes writes whenever some writer could, and on three brokers whenever the cluster is green. */
+@Tag("slow")
 final class AvailabilityTest {
     private static Scene withTwoWriters(int shards, String backend) {
         Scene scene = new Scene(1, new SimCluster.Shape(shards, 3, 1, 2, 3, 1, 0, Duration.ofDays(1)), backend);

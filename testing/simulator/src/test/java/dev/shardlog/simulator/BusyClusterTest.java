@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Quick suspicion must not turn a cluster that is only busy, or far apart, into one that fails over. */
+@Tag("slow")
 class BusyClusterTest {
     private static final SimCluster.Shape SHAPE = new SimCluster.Shape(6, 3, 1, 3, 3, 2);
     private static final int MINUTES = Integer.getInteger("simulator.busyMinutes", 5);

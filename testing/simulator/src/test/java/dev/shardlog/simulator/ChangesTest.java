@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backends and nodes come and go under load. */
+@Tag("slow")
 class ChangesTest {
     private static Scene loaded(String backend) {
         Scene scene = new Scene(4, backend);

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A request acts as of when it was sent, so a copy that comes late undoes nothing. A request is written as {@code METHOD PATH BODY}. */
+@Tag("slow")
 final class LateRequestsTest {
     private static final String SLOW = "writer-2";
     private static final String OTHER = "writer-1";

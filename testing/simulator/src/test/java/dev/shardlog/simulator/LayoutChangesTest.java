@@ -18,11 +18,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions and replicas change while {@link ApiClients} write, get, refresh and search, and cleanup is eager. */
+@Tag("slow")
 final class LayoutChangesTest {
     private static final class Shop {
         final World world;

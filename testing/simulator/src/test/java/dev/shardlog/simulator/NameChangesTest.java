@@ -37,11 +37,13 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Writes meet the end of a name's generation, or an alias that wants their name, on a whole cluster. */
+@Tag("slow")
 class NameChangesTest {
     private static final String GATEWAY = "writer-1";
     private static final int WRITES = 24;

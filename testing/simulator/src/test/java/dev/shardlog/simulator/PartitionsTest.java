@@ -12,11 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whether writes go on under a partition, and how long they wait when one comes in mid-switch and ends. Times are simulated. */
+@Tag("slow")
 class PartitionsTest {
     private static final int SEEDS = Integer.getInteger("simulator.partitionSeeds", 6);
 

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The longest wait of a write under each single fault of a writer or a backend, on a store as slow as S3. Time is virtual. */
+@Tag("slow")
 class StallTest {
     private static final Duration SECOND = ofSeconds(1);
     private static final SimCluster.Shape SHAPE = new SimCluster.Shape(9, 3, 1, 3, 3, 2);

@@ -13,10 +13,12 @@ import dev.shardlog.client.api.ApiJson;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real processes, with faults. Only the promises that do not depend on this machine's speed are asserted. */
+@Tag("slow")
 class RunTest {
     private static final String TIMELINE = """
             timeline=[

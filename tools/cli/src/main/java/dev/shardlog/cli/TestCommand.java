@@ -12,8 +12,19 @@ import picocli.CommandLine.Option;
 
 @Command(name = "test", description = "Run the linters and the tests of this checkout.")
 final class TestCommand extends CliCommand {
-    /** Each module's tests take a JVM with a heap of 2 GB. */
     private static final int MAX_MODULES_AT_ONCE = 6;
+
+    /** A module's test classes run side by side, in one JVM for this many cores. Each has a heap of 2 GB. */
+    private static final int CORES_PER_JVM = 8;
+
+    private static final int MAX_JVMS_PER_MODULE = 4;
+
+    /**
+     * Leaves out about five sixths of the tests' time. It is off because those tests hold the random faults and the real
+     * processes. Turn it on between edits. See journal/test-tiers.md.
+     */
+    @Option(names = "--quick", description = "Leave out the slow tests: long simulations and real clusters.")
+    private boolean quick;
 
     /**
      * Adds the model check and the comparisons with OpenSearch, MinIO, a browser and stock clients. It is off because
@@ -25,10 +36,17 @@ final class TestCommand extends CliCommand {
 
     @Override
     protected void run(PrintWriter out) throws IOException, InterruptedException {
-        int threads = Math.min(MAX_MODULES_AT_ONCE, Runtime.getRuntime().availableProcessors());
-        List<String> maven = new ArrayList<>(List.of("--fail-at-end", "-T", String.valueOf(threads), "-Plint"));
-        if (all) {
-            maven.add("-DexcludedGroups=");
+        if (all && quick) {
+            throw Failure.invalid("give either --all or --quick");
+        }
+        int cores = Runtime.getRuntime().availableProcessors();
+        List<String> maven = new ArrayList<>(List.of(
+                "--fail-at-end",
+                "-T" + Math.min(MAX_MODULES_AT_ONCE, cores),
+                "-DforkCount=" + Math.clamp(cores / CORES_PER_JVM, 1, MAX_JVMS_PER_MODULE),
+                "-Plint"));
+        if (all || quick) {
+            maven.add("-DexcludedGroups=" + (quick ? "outside,slow" : ""));
         }
         maven.add("verify");
         Checkout checkout = Checkout.find();

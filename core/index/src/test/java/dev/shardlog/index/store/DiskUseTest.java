@@ -16,10 +16,12 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store in a backlog: every round is full of new text, and installs only the two documents for each write that it must. */
+@Tag("slow")
 class DiskUseTest {
     private static final int DOCUMENTS = 30_000;
     private static final int ROUND = 256;

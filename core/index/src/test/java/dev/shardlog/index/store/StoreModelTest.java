@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Two copies apply one log at their own pace. They build, merge and swap segments in any order, restart from checkpoints, and
  * are split and joined. Outcomes, documents and views must be those of a plain map.
  */
+@Tag("slow")
 class StoreModelTest {
     private static final int STEPS = 500;
 

@@ -41,6 +41,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
@@ -51,6 +52,7 @@ import tools.jackson.databind.json.JsonMapper;
  * it comes, and is then restarted from a snapshot. The other starts late, when the mappings have moved on. No node may stop,
  * no request may meet a bug, and the replicas must end equal. {@code -Dshardlog.fuzz.seeds=N} runs more seeds.
  */
+@Tag("slow")
 class GatewayFuzzTest {
     private static final int SHARDS = 2;
     private static final int ROUNDS = 150;
