@@ -23,9 +23,6 @@ final class CsvColumn {
     private static final Pattern AMOUNT = Pattern.compile(
             "[-+(\\u2212]?(\\p{Sc}|[A-Z]{3}\\h)?\\h?[.,]?[0-9][0-9.,'\\h]*(%|\\p{Sc}|\\)|-|(?<=\\h)\\p{L}{1,3})?");
 
-    /** A spreadsheet shows a whole number of 12 digits or more like this, and saves what it shows. */
-    private static final Pattern ROUNDED_CODE = Pattern.compile(" *[1-9]([.,][0-9]{1,5})?E\\+(1[1-9]|2[0-9]) *");
-
     /** Nobody names a column so. */
     private static final Pattern DATA =
             Pattern.compile("(?i)true|false|https?://.*|\\S+@\\S+\\.\\S+|[0-9]+[-/.][0-9]+[-/.][0-9]+.*");
@@ -50,12 +47,8 @@ final class CsvColumn {
     private long maybeThousands;
     private long maybeLists;
     private long booleans;
-    private long amounts;
     private long shapedLikeName;
-    private long placeholders;
-    private @Nullable String placeholder;
     private boolean pointsElsewhere;
-    private @Nullable String firstOddity;
     private @Nullable String firstAmbiguity;
 
     /** @param known what the index has for the field, if anything */
@@ -70,10 +63,6 @@ final class CsvColumn {
 
     String name() {
         return name;
-    }
-
-    static boolean isRoundedCode(String cell) {
-        return cell.contains("E+") && ROUNDED_CODE.matcher(cell).matches();
     }
 
     /** Whether the header's cell is a value, or a code like most of those below it, as when a file has no header. */
@@ -106,25 +95,13 @@ final class CsvColumn {
         } else if (alone == Type.DECIMAL) {
             points++;
         } else {
-            if (alone == Type.BOOLEAN) {
-                booleans++;
-            } else if (value.length() < 40 && AMOUNT.matcher(value).matches()) {
-                amounts++;
-            } else if (value.length() < 5 && (placeholder == null || placeholder.equals(value))) {
-                placeholder = value;
-                placeholders++;
-            }
-            firstOddity = firstOddity == null ? example(value, line) : firstOddity;
+            booleans += alone == Type.BOOLEAN ? 1 : 0;
             return;
         }
         if (commaMayBeDecimal && MAYBE_THOUSANDS.matcher(value).matches()) {
             maybeThousands++;
         }
-        firstAmbiguity = firstAmbiguity == null ? example(value, line) : firstAmbiguity;
-    }
-
-    private static String example(String value, long line) {
-        return "line " + line + " has '" + (value.length() > 40 ? value.substring(0, 40) + "..." : value) + "'";
+        firstAmbiguity = firstAmbiguity == null ? Misreadings.example(value, line) : firstAmbiguity;
     }
 
     Type type() {
@@ -155,23 +132,17 @@ final class CsvColumn {
         pointsElsewhere = mapped != FieldType.DOUBLE && mapped != FieldType.FLOAT && maybeLists == commas;
     }
 
-    /** Why a column that looks like numbers is text, or how its commas were read; null if there is nothing to explain. */
+    /** Why a column that has only numbers is text, or how its commas were read; null if there is nothing to explain. */
     @Nullable
     String caveat() {
         if (type() == Type.DECIMAL && commas > 0 && (mapped == null || mapped.isNumeric())) {
             return "column '" + name + "' is loaded as numbers with decimal commas: " + firstAmbiguity;
         }
-        if (mapped != null) {
+        if (mapped != null || type() != Type.TEXT || wholes + points + commas < Math.max(1, values)) {
             return null;
         }
-        // One short word, such as NULL, stands for no value however often it comes.
-        if (type() != Type.TEXT || 2 * (wholes + points + commas + amounts) < Math.max(1, values - placeholders)) {
-            return null;
-        }
-        return "column '" + name + "' is loaded as text, not numbers: "
-                + (firstOddity == null
-                        ? firstAmbiguity + ", whose mark may be for decimals or thousands, or part a list"
-                        : firstOddity);
+        return "column '" + name + "' is not read as numbers: " + firstAmbiguity
+                + ", whose mark may be for decimals or thousands, or part a list";
     }
 
     /** Why the index's field would take this cell for something else; null if it would not. */

@@ -134,7 +134,7 @@ final class CsvRows {
         int count = fits(row) && !isTotal(row) && !parts.isTitle(row) ? columns.size() : 0;
         for (int i = 0; i < count; i++) {
             if (!row.cells().get(i).isBlank()
-                    && !CsvColumn.isRoundedCode(row.cells().get(i))) {
+                    && !Misreadings.isRoundedCode(row.cells().get(i))) {
                 columns.get(i).observe(row.cells().get(i), row.line());
             }
         }
@@ -155,7 +155,7 @@ final class CsvRows {
             return;
         }
         for (String cell : row.cells()) {
-            if (CsvColumn.isRoundedCode(cell)) {
+            if (Misreadings.isRoundedCode(cell)) {
                 documents.reject(
                         row.line(),
                         "'" + cell.strip()

@@ -54,6 +54,16 @@ final class FieldTypes implements RowSink {
     /** Those that are objects in some rows only. Their type has to be declared, or whichever row is applied first decides it. */
     private final Set<String> contested = new HashSet<>();
 
+    private final Map<String, NumericShapes> shapes = new HashMap<>();
+
+    /** By path, the first value that is neither a number nor a date. */
+    private final Map<String, String> firstTexts = new HashMap<>();
+
+    /** By path, the first sign that the file was not meant as it is read. */
+    private final Map<String, String> doubts = new LinkedHashMap<>();
+
+    private String rowId = "";
+
     private FieldTypes() {}
 
     static FieldTypes of(DocumentFile file) {
@@ -68,9 +78,10 @@ final class FieldTypes implements RowSink {
         return fields;
     }
 
-    /** Why fields that hold numbers are text, of those that the index has not {@code mapped} yet. */
+    /** What may be misread, and why fields that hold numbers or times are text, if the index has not {@code mapped} them yet. */
     List<String> caveats(Set<String> mapped) {
         List<String> caveats = new ArrayList<>();
+        doubts.forEach((path, doubt) -> caveats.add("field '" + path + "' " + doubt));
         paths.forEach((path, kinds) -> {
             if (mapped.contains(path)) {
                 return;
@@ -81,11 +92,18 @@ final class FieldTypes implements RowSink {
                 caveats.add("field '" + path + "' holds fractions, and on line " + kinds.get(Kind.CODE)
                         + " a code that is too long to go with them");
             } else if (choose(path, kinds.keySet()).type() == FieldType.TEXT
+                    && (kinds.containsKey(Kind.TEXT) || kinds.containsKey(Kind.DATE))
+                    && shapesOf(path).prevail()) {
+                caveats.add("field '" + path
+                        + "' is loaded as text, so it will not filter or sort as numbers or times: "
+                        + firstTexts.getOrDefault(path, "line " + kinds.get(Kind.DATE) + " has a date, unlike others")
+                        + ". Write those like 24.50 or 2026-01-31T10:00:00");
+            } else if (choose(path, kinds.keySet()).type() == FieldType.TEXT
                     && (fractions.containsKey(path) || isOnlyQuoted(path, kinds.keySet()))) {
-                caveats.add(
-                        "field '" + path + "' is text, so it will not filter or sort as numbers such as that on line "
-                                + fractions.getOrDefault(path, kinds.get(Kind.QUOTED_NUMBER))
-                                + "; declare its type first if it should");
+                caveats.add("field '" + path
+                        + "' is loaded as text, so it will not filter or sort as numbers such as that on line "
+                        + fractions.getOrDefault(path, kinds.get(Kind.QUOTED_NUMBER))
+                        + "; declare its type first if it should");
             }
         });
         return caveats;
@@ -137,6 +155,7 @@ final class FieldTypes implements RowSink {
 
     @Override
     public void document(long line, String id, byte[] json) {
+        rowId = id;
         try (JsonParser parser = JsonRows.JSON.createParser(json)) {
             parser.nextToken();
             members("", parser, line);
@@ -158,6 +177,12 @@ final class FieldTypes implements RowSink {
             case VALUE_NULL -> {}
             case START_ARRAY -> {
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    if (parser.hasToken(JsonToken.START_ARRAY) && paths.containsKey(path)) {
+                        doubts.putIfAbsent(
+                                path,
+                                "holds lists within a list on line " + line
+                                        + ", which count as one list; if they are a table's rows, save each as an object");
+                    }
                     value(path, parser, line);
                 }
             }
@@ -183,6 +208,30 @@ final class FieldTypes implements RowSink {
                 }
             }
         }
+        if (parser.currentToken().isNumeric() || parser.hasToken(JsonToken.VALUE_STRING)) {
+            observeShape(path, parser, line);
+        }
+    }
+
+    private NumericShapes shapesOf(String path) {
+        return shapes.computeIfAbsent(path, absent -> new NumericShapes());
+    }
+
+    private void observeShape(String path, JsonParser parser, long line) {
+        String value = parser.getString().strip();
+        if (Misreadings.isRoundedCode(value)) {
+            doubts.putIfAbsent(
+                    path, "may hold codes whose digits were rounded away: " + Misreadings.example(value, line));
+        }
+        // An id is a code, unless something wraps it.
+        if (value.isEmpty() || (value.equals(rowId) && Character.isLetterOrDigit(value.charAt(0)))) {
+            return;
+        }
+        if (parser.currentToken().isNumeric()) {
+            shapesOf(path).observeNumber();
+        } else {
+            shapesOf(path).observe(value);
+        }
     }
 
     /** Only text holds a code that is too long for a long. */
@@ -196,11 +245,11 @@ final class FieldTypes implements RowSink {
     private void text(String path, String text, long line) {
         if (DATE.matcher(text).matches() && Values.looksLikeDate(text)) {
             see(path, Kind.DATE, line);
+        } else if (text.isEmpty() || NUMBER.matcher(text).matches()) {
+            see(path, text.isEmpty() ? Kind.EMPTY : Kind.QUOTED_NUMBER, line);
         } else {
-            see(
-                    path,
-                    text.isEmpty() ? Kind.EMPTY : NUMBER.matcher(text).matches() ? Kind.QUOTED_NUMBER : Kind.TEXT,
-                    line);
+            see(path, Kind.TEXT, line);
+            firstTexts.put(path, Misreadings.example(text, line));
         }
     }
 

@@ -74,6 +74,7 @@ final class JsonShapes {
             }
             int members = 0;
             int objects = 0;
+            int lists = 0;
             boolean isAction = false;
             boolean hasId = false;
             boolean hasList = false;
@@ -84,14 +85,16 @@ final class JsonShapes {
                     return Shape.HITS;
                 }
                 objects += isObject ? 1 : 0;
+                lists += parser.hasToken(JsonToken.START_ARRAY) ? 1 : 0;
                 isAction = isObject && ACTIONS.contains(name);
                 hasId |= documents.holdsId(name);
-                hasList |= skipFindingListOfObjects(parser);
+                hasList |= skipFindingListOfRows(parser);
             }
             if (members == 1 && isAction) {
                 return Shape.BULK;
             }
-            if (!inArray && !hasId && (hasList || objects == members) && parser.nextToken() == null) {
+            boolean wraps = hasList || objects + lists == members || 2 * lists > members;
+            if (!inArray && !hasId && wraps && parser.nextToken() == null) {
                 throw new Unreadable(
                         "it is one object, which seems to wrap the documents; load them as a JSON array or one to a line. If it is a document itself, give it an id");
             }
@@ -101,12 +104,12 @@ final class JsonShapes {
         return Shape.PLAIN;
     }
 
-    private static boolean skipFindingListOfObjects(JsonParser parser) {
+    private static boolean skipFindingListOfRows(JsonParser parser) {
         boolean found = false;
         for (int depth = parser.currentToken().isStructStart() ? 1 : 0; depth > 0; ) {
             JsonToken previous = parser.currentToken();
             JsonToken token = parser.nextToken();
-            found |= previous == JsonToken.START_ARRAY && token == JsonToken.START_OBJECT;
+            found |= previous == JsonToken.START_ARRAY && token.isStructStart();
             depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
         }
         return found;

@@ -209,7 +209,16 @@ public final class LoadCommand extends CliCommand {
                 refresh(client.http());
                 checkNoFractionWasCut(types, mapping.fields());
             }
+            checkAllWereJudged(loader);
             return done;
+        }
+    }
+
+    static void checkAllWereJudged(Loader loader) {
+        if (loader.unchecked() > 0) {
+            throw Failure.invalid(
+                    loader.unchecked() + " documents are durable, but no indexer has said whether they fit"
+                            + " the mapping; see /_log/rejections once the indexers answer, or run the load again");
         }
     }
 

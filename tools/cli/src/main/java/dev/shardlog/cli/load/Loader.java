@@ -127,10 +127,12 @@ public final class Loader {
             awaitOldest();
         }
         ids.notes().forEach(listener::note);
-        if (unchecked > 0) {
-            listener.note(unchecked + " documents are durable, but no indexer has said whether they fit the mapping");
-        }
         return progress();
+    }
+
+    /** The documents that are durable, of which no indexer has said whether they fit the mapping. */
+    public long unchecked() {
+        return unchecked;
     }
 
     public boolean hasSentAny() {

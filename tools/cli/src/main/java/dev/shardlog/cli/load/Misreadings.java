@@ -6,7 +6,7 @@ import java.math.BigDecimal;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Values that a field of the index would accept, and take for something else. Each method gives the reason, or null. */
+/** Values that a field of the index would accept, and take for something else. Each {@code of} method gives the reason, or null. */
 final class Misreadings {
     /** A field of numbers would take it, and lose its zeros, its sign or its letter. */
     private static final Pattern CODE = Pattern.compile("-?0[0-9]+|\\+[0-9]+|[0-9]+[eE][0-9]+");
@@ -21,6 +21,11 @@ final class Misreadings {
     /** Shorter whole numbers are likelier amounts than codes, and a field of fractions may round those. */
     private static final Pattern LONG_CODE = Pattern.compile("-?[0-9]{12,30}");
 
+    /** Spreadsheets, awk and R write a whole number of 12 digits or more like this, with only its first digits. */
+    private static final Pattern ROUNDED_CODE =
+            Pattern.compile("\\h*[1-9]([.,][0-9]{1,8}[eE]\\+?|[eE]\\+)0?(1[1-9]|2[0-9])\\h*");
+
+    private static final int EXAMPLE_CHARS = 40;
     private static final String AS_MILLISECONDS = "would be taken for milliseconds; write it like 2026-01-31";
 
     private Misreadings() {}
@@ -58,6 +63,15 @@ final class Misreadings {
                 ? Float.valueOf(value).toString()
                 : Double.valueOf(value).toString();
         return new BigDecimal(held).compareTo(new BigDecimal(value)) != 0;
+    }
+
+    static boolean isRoundedCode(String value) {
+        return ROUNDED_CODE.matcher(value).matches();
+    }
+
+    static String example(String value, long line) {
+        return "line " + line + " has '"
+                + (value.length() > EXAMPLE_CHARS ? value.substring(0, EXAMPLE_CHARS) + "..." : value) + "'";
     }
 
     static String describe(String field, FieldType mapped, String value, String reason) {

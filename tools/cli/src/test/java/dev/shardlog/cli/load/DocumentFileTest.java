@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -158,9 +159,15 @@ class DocumentFileTest {
                 .containsExactly(
                         "1 {'size':'10','zip':'01234','weight':'1.234','new':true}",
                         "2 {'size':'XL','zip':'98765','weight':'12','new':false}");
+        notes.addAll(FieldTypes.of(new DocumentFile(folder.resolve("f.csv"), options))
+                .caveats(Set.of()));
         assertThat(notes)
                 .zipSatisfy(
-                        List.of("line 3 has 'XL'", "line 2 has '01234'", "decimals or thousands"),
+                        List.of(
+                                "decimals or thousands",
+                                "line 3 has 'XL'",
+                                "line 2 has '01234'",
+                                "'weight' is loaded as text"),
                         (note, cause) -> assertThat(note).contains(cause));
     }
 

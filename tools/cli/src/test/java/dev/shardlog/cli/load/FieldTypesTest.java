@@ -48,7 +48,11 @@ class FieldTypesTest {
                         "code text",
                         "box object",
                         "box.new boolean");
-        assertThat(types.caveats(Set.of())).containsExactly("field 'size' holds numbers, and text on line 2");
+        assertThat(types.caveats(Set.of("code"))).containsExactly("field 'size' holds numbers, and text on line 2");
+        assertThat(types.caveats(Set.of("size")))
+                .singleElement()
+                .asString()
+                .contains("'code' is loaded as text", "line 2 has 'A-1'");
         assertThat(types.lineOfFraction("price")).isEqualTo(2);
     }
 

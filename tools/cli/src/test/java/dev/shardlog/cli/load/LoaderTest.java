@@ -151,7 +151,10 @@ class LoaderTest {
                 },
                 Duration.ZERO);
         assertThat(append.apply(ONE_WRITE).join().unknown()).isOne();
-        assertThat(loader(manyRows(), append).run()).isEqualTo(new Loader.Progress(ROWS, 0, 1));
+        Loader loader = loader(manyRows(), append);
+        assertThat(loader.run()).isEqualTo(new Loader.Progress(ROWS, 0, 1));
+        assertThatThrownBy(() -> LoadCommand.checkAllWereJudged(loader))
+                .hasMessageStartingWith(ROWS + " documents are durable");
         assertThat(asked).hasSize(2);
 
         asked.getLast().complete(Rejections.NONE);

@@ -83,6 +83,73 @@ class MisreadingTest implements RowSink {
         assertThat(ids).hasSize(3).containsAll(before);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            2026-01-31 10:00:00             | 2025-11-02 23:15:00
+            2026-01-31 10:00:00.5+01        | 2025-11-02 23:15:00 UTC
+            31.01.2026                      | 2.11.2025
+            1/31/2026 10:00 AM              | 11/2/2025 11:15 PM
+            31-Jan-2026                     | 02-Nov-2025
+            January 31, 2026                | November 2nd, 2025
+            31. März 2026                   | 2. Oktober 2025
+            Sat, 31 Jan 2026 10:00:00 +0100 | Sun, 02 Nov 2025 23:15:00 GMT
+            2026年1月31日                    | 2025年11月2日
+            2026-01-31                      | 0000-00-00
+            2026-01-31                      | 46053
+            R$ 24,50                        | R$ 120,00
+            Rs.1,24,500                     | 980円
+            24,50 zł                        | Fr. 9.–
+            RM24.50                         | 1 299 руб.
+            from 24.50 dollars              | from 9.90 dollars
+            12 inches                       | 7 inches
+            ٢٤٫٥٠                           | ١٢٠
+            """)
+    void amountsAndTimesThatStayTextGetANote(String first, String second) throws IOException {
+        read("f.tsv", "id\tv\nA\t%s\nB\t%s".formatted(first, second));
+        assertThat(notes).singleElement().asString().contains("'v' is loaded as text");
+        read("f.jsonl", "{'id':'A','v':'%s'}\n{'id':'B','v':'%s'}".formatted(first, second));
+        assertThat(notes).singleElement().asString().contains("'v' is loaded as text");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A-100,A-101", "B00X4WHP5E,B07FZ8S74R", "Desk 120,Desk 140", "3 oak chairs,2 tall lamps", "Oak,Ash"})
+    void codesAndTitlesGetNoNote(String first, String second) throws IOException {
+        read("f.csv", "id,v\nP1,%s\nP2,%s".formatted(first, second));
+        assertThat(notes).isEmpty();
+    }
+
+    @Test
+    void codesThatAreWrappedForASpreadsheetGetANoteAsIdsToo() throws IOException {
+        read("f.csv", "id,v\n='001',='0012345678905'\n='002',='0098765432109'");
+        assertThat(notes).hasSize(2).allMatch(note -> note.contains("line 2 has '=\"001"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4.00638e+12", "4.006381e+12", "4.00638E+012", "4.00638e12", "4e+12"})
+    void aRoundedCodeIsNoticedInAnySpelling(String code) throws IOException {
+        read("f.csv", "id,v\nA,%s\nB,4006381333931".formatted(code));
+        assertThat(rows.getFirst()).contains("line 2", "rounded away");
+        read("f.jsonl", "{'id':'A','v':%s}".formatted(code));
+        assertThat(notes).singleElement().asString().contains("'v'", "rounded away");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'columns':['sku','price'],'index':[0,1],'data':[['A',1],['B',2]]}
+            {'range':'A1:B3','majorDimension':'ROWS','values':[['sku','price'],['A',1]]}
+            {'sku':['A','B'],'price':[1,2]}
+            {'count':2,'sku':['A','B'],'price':[1,2]}
+            """)
+    void aTableInOneObjectIsRefused(String table) {
+        assertThatThrownBy(() -> read("f.json", table)).hasMessageContaining("seems to wrap the documents");
+    }
+
+    @Test
+    void aTableWithinARowGetsANote() throws IOException {
+        read("f.json", "[{'id':1,'columns':['sku','name'],'values':[['A','Desk'],['B','Lamp']]}]");
+        assertThat(notes).singleElement().asString().contains("'values' holds lists within a list");
+    }
+
     @Test
     void equalRowsStayApartAndKeepTheirIdsWhenARowAboveBecomesTwo() throws IOException {
         read("f.jsonl", "{'n':1}\n{'n':2}{'n':3}\n{'n':1}\n{'n':1}");
@@ -161,8 +228,8 @@ class MisreadingTest implements RowSink {
             f.csv   | id;v;price/A;12,10;24.50/B;12,1;9.90      | 'v' is loaded as text
             f.csv   | id;v/A;12,10/B;12,1                       | 'v' is loaded as numbers with decimal commas
             f.csv   | id,v/A,9/B,NULL/C,NULL/D,NULL             | 'v' is loaded as text
-            f.jsonl | {'id':1,'v':'9.50'}/{'id':2,'v':'120.00'} | 'v' is text
-            f.jsonl | {'id':1,'v':'-'}/{'id':2,'v':'120.50'}    | 'v' is text
+            f.jsonl | {'id':1,'v':'9.50'}/{'id':2,'v':'120.00'} | 'v' is loaded as text
+            f.jsonl | {'id':1,'v':'-'}/{'id':2,'v':'120.50'}    | 'v' is loaded as text
             """)
     void aNoteSaysHowDoubtfulNumbersWereRead(String name, String lines, String note) throws IOException {
         read(name, lines.replace('/', '\n'));
