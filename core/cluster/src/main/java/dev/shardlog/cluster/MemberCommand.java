@@ -43,6 +43,9 @@ public sealed interface MemberCommand extends Command {
                 boolean counts = member.role() == Role.BROKER && liveness == Liveness.DOWN && !draft.replaysOldLog();
                 draft.members().put(name, counts ? judged.absentAgain() : judged);
                 Roster.retainIfLost(draft, name);
+                if (member.role() == Role.BROKER && liveness == Liveness.LOST) {
+                    draft.shards().replaceAll(shard -> shard.with(shard.chain().withLostBroker(name)));
+                }
                 draft.note(0, "declared " + name + " " + liveness.name().toLowerCase(Locale.ROOT));
                 if (member.role() == Role.WRITER) {
                     Ownership.adoptOrphans(draft);

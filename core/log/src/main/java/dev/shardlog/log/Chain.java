@@ -10,11 +10,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's log: segments that meet end to start, of which only the last is open. It is empty until the shard first
+ * A shard's log: segments that meet end to start, except at a {@link Gap}, of which only the last is open. It is empty until the shard first
  * has a writer. Each change returns a new chain, or this one if its condition does not hold, so a change that arrives
  * twice or late does nothing.
  *
@@ -22,23 +23,29 @@ import org.jspecify.annotations.Nullable;
  * @param copies the number of the only copy that may still replace a segment
  * @param announced the segment that a takeover means to link next, with 0 for its start. If it holds its first block, which
  *     names its start, it may hold released writes too, and the next link must add it
+ * @param rebuild set from a recovery of the metadata until the next link
  */
 public record Chain(
         int epoch,
         int copies,
         List<Segment> segments,
-        @Nullable Segment announced) {
+        @Nullable Segment announced,
+        @Nullable RebuildMark rebuild) {
     public static final Chain EMPTY = new Chain(0, 0, List.of());
 
     /** No owner has this epoch, so copies can number themselves in it. */
     private static final int COPY_EPOCH = 0;
 
     public Chain(int epoch, int copies, List<Segment> segments) {
-        this(epoch, copies, segments, null);
+        this(epoch, copies, segments, null, null);
     }
 
     public static SegmentId copyId(int shard, int number) {
         return new SegmentId(shard, COPY_EPOCH, number);
+    }
+
+    static boolean isCopy(SegmentId id) {
+        return id.epoch() == COPY_EPOCH;
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -81,9 +88,51 @@ public record Chain(
         return count == 0 ? null : segments.get(count - 1);
     }
 
+    /** The gaps that cleanup has not passed yet, oldest first. */
+    public List<Gap> gaps() {
+        return IntStream.range(1, segments.size())
+                .mapToObj(this::gapBefore)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    public @Nullable Gap gapAt(long position) {
+        int next = countWhile(segment -> segment.start() <= position);
+        Gap gap = next == 0 || next == segments.size() ? null : gapBefore(next);
+        return gap != null && gap.contains(position) ? gap : null;
+    }
+
+    private @Nullable Gap gapBefore(int index) {
+        long from = segments.get(index - 1).endPosition().orElse(Long.MAX_VALUE);
+        long to = segments.get(index).start();
+        return from < to ? new Gap(from, to) : null;
+    }
+
+    /**
+     * Marks the chain of recovered metadata, so that its next takeover rebuilds it. One that is still marked may be marked again.
+     *
+     * @param newEpoch above every epoch that the lost history may have used
+     * @param newCopies the same for the numbers of copies
+     * @param gap whether an operator accepts the loss of writes that the backends no longer have
+     */
+    public Chain recovering(int newEpoch, int newCopies, boolean gap) {
+        RebuildMark earlier = rebuild == null ? new RebuildMark(epoch, copies, newEpoch, 0, List.of()) : rebuild;
+        return new Chain(newEpoch, newCopies, segments, announced, earlier.again(newEpoch, gap));
+    }
+
+    public boolean isRebuilding() {
+        return rebuild != null;
+    }
+
+    /** A rebuild cannot know what a lost broker held. So by declaring two of them lost, an operator accepts a gap. */
+    public Chain withLostBroker(String name) {
+        return rebuild == null ? this : new Chain(epoch, copies, segments, announced, rebuild.withLostBroker(name));
+    }
+
     /**
      * A segment outside the chain is dead once it can no longer be linked. Epochs and ids only rise, so a stale chain
-     * never calls a living segment dead, and nothing has to be registered to find orphans.
+     * never calls a living segment dead, and nothing has to be registered to find orphans. A chain that is
+     * being rebuilt is just such a stale one, so it goes by its old counters.
      */
     public Fate fate(SegmentId id) {
         Segment stored = storedAs(id);
@@ -93,13 +142,15 @@ public record Chain(
         if (isAnnounced(id)) {
             return new Fate.Open();
         }
-        boolean mayBeLinked = id.epoch() == COPY_EPOCH ? id.number() >= copies : id.epoch() >= epoch && follows(id);
+        boolean mayBeLinked = isCopy(id)
+                ? id.number() >= (rebuild == null ? copies : rebuild.knownCopies())
+                : id.epoch() >= (rebuild == null ? epoch : rebuild.knownEpoch()) && follows(id);
         return mayBeLinked ? new Fate.Open() : new Fate.Dead();
     }
 
     /** Gives up the copy in progress, if there is one, so that the next number can be used. */
     public Chain nextCopy() {
-        return new Chain(epoch, Math.addExact(copies, 1), segments, announced);
+        return new Chain(epoch, Math.addExact(copies, 1), segments, announced, rebuild);
     }
 
     /** Lets the copy in progress take the place of an ended segment. */
@@ -112,22 +163,37 @@ public record Chain(
     }
 
     public Chain nextEpoch() {
-        return new Chain(Math.addExact(epoch, 1), copies, segments, announced);
+        return new Chain(Math.addExact(epoch, 1), copies, segments, announced, rebuild);
     }
 
     /** Announces an owner's first segment, unless it has linked one, or an earlier owner's announcement stands. */
     public Chain announce(Segment next) {
-        return announced == null && open() != null && next.id().epoch() == epoch && follows(next.id())
-                ? new Chain(epoch, copies, segments, next)
+        return announced == null
+                        && rebuild == null
+                        && open() != null
+                        && next.id().epoch() == epoch
+                        && follows(next.id())
+                ? new Chain(epoch, copies, segments, next, null)
                 : this;
     }
 
     /** Any link settles the announcement: its owner has either adopted that segment, or made sure that it holds no writes. */
     public Chain link(Link link) {
-        Link adopted = link.adopted();
-        Chain base = adopted == null ? this : isAnnounced(adopted.next().id()) ? extend(adopted) : null;
+        Chain base = baseOf(link);
         Chain linked = base == null || link.next().id().epoch() != epoch ? null : base.extend(link);
         return linked == null ? this : linked;
+    }
+
+    /** The chain as the link's takeover found it. */
+    private @Nullable Chain baseOf(Link link) {
+        ChainPatch rebuilt = link.rebuilt();
+        if (rebuilt != null || rebuild != null) {
+            return rebuilt != null && rebuild != null
+                    ? new Chain(epoch, copies, rebuilt.applyTo(this, gone -> {}).segments())
+                    : null;
+        }
+        Link adopted = link.adopted();
+        return adopted == null ? this : isAnnounced(adopted.next().id()) ? extend(adopted) : null;
     }
 
     private @Nullable Chain extend(Link link) {
@@ -136,7 +202,7 @@ public record Chain(
         boolean fits = last == null
                 ? link.last() == null && next.start() == 0
                 : last.id().equals(link.last())
-                        && next.start() == last.positionAfter(link.end().length());
+                        && next.start() == last.positionAfter(link.end().length()) + link.gap();
         if (!fits || !follows(next.id())) {
             return null;
         }
@@ -167,19 +233,21 @@ public record Chain(
 
     /**
      * Drops the segments that come before {@code keep} and end at or below {@code needed}. The newest durable
-     * checkpoint always stays, since a takeover rebuilds the producer table from it.
+     * checkpoint always stays, since a takeover rebuilds the producer table from it. So does the segment before a gap
+     * that a consumer has yet to cross.
      */
     public Chain trim(SegmentId keep, long needed) {
         int newestCheckpoint = segments.size() - 1;
         while (newestCheckpoint > 0 && !segments.get(newestCheckpoint).checkpointed()) {
             newestCheckpoint--;
         }
-        int passed = countWhile(segment ->
-                segment.id().compareTo(keep) < 0 && segment.endPosition().orElse(Long.MAX_VALUE) <= needed);
+        int passed = Math.min(
+                countWhile(segment -> segment.id().compareTo(keep) < 0),
+                countWhile(segment -> segment.start() <= needed) - 1);
         int dropped = Math.min(passed, newestCheckpoint);
-        return dropped <= 0
+        return dropped <= 0 || rebuild != null
                 ? this
-                : new Chain(epoch, copies, List.copyOf(segments.subList(dropped, segments.size())), announced);
+                : new Chain(epoch, copies, List.copyOf(segments.subList(dropped, segments.size())), announced, null);
     }
 
     /**
@@ -209,7 +277,7 @@ public record Chain(
     }
 
     private @Nullable Segment storedAs(SegmentId id) {
-        if (id.epoch() == COPY_EPOCH) {
+        if (isCopy(id)) {
             return segments.stream()
                     .filter(segment -> id.equals(segment.copy()))
                     .findFirst()
@@ -224,9 +292,12 @@ public record Chain(
     }
 
     private Chain with(Segment changed) {
+        if (rebuild != null) {
+            return this;
+        }
         List<Segment> copy = new ArrayList<>(segments);
         copy.set(indexOf(changed.id()), changed);
-        return new Chain(epoch, copies, List.copyOf(copy), announced);
+        return new Chain(epoch, copies, List.copyOf(copy), announced, null);
     }
 
     private int indexOf(SegmentId id) {

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 public record ChainPatch(int dropped, Chain changed) {
     /** A chain with only some of its segments. */
     public static Chain part(Chain chain, List<Segment> segments) {
-        return new Chain(chain.epoch(), chain.copies(), segments, chain.announced());
+        return new Chain(chain.epoch(), chain.copies(), segments, chain.announced(), chain.rebuild());
     }
 
     @SuppressWarnings("ReferenceEquality") // Chains share their segments, and comparing a long one must be quick.
@@ -51,11 +51,12 @@ public record ChainPatch(int dropped, Chain changed) {
         return new ChainPatch(dropped, part(after, changed));
     }
 
-    /** Whether the epoch, the number of the copy and the announcement stay as they are. */
+    /** Whether the epoch, the number of the copy, the announcement and the mark for a rebuild stay as they are. */
     public boolean keepsCountersOf(Chain before) {
         return changed.epoch() == before.epoch()
                 && changed.copies() == before.copies()
-                && Objects.equals(changed.announced(), before.announced());
+                && Objects.equals(changed.announced(), before.announced())
+                && Objects.equals(changed.rebuild(), before.rebuild());
     }
 
     public boolean keepsSegments() {

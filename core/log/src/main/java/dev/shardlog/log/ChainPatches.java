@@ -10,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,10 @@ public record ChainPatches(List<OfShard> patches) {
             byte[] rows,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            List<Segment> announced) {}
+            List<Segment> announced,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Map<Integer, RebuildMark> rebuilds) {}
 
     @JsonValue
     Packed pack() {
@@ -52,7 +57,15 @@ public record ChainPatches(List<OfShard> patches) {
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
-        return new Packed(List.copyOf(places.keySet()), out.array(), announced.isEmpty() ? null : announced);
+        Map<Integer, RebuildMark> rebuilds = new TreeMap<>();
+        for (OfShard each : patches) {
+            Optional.ofNullable(each.patch().changed().rebuild()).ifPresent(mark -> rebuilds.put(each.shard(), mark));
+        }
+        return new Packed(
+                List.copyOf(places.keySet()),
+                out.array(),
+                announced.isEmpty() ? null : announced,
+                rebuilds.isEmpty() ? null : rebuilds);
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -69,7 +82,8 @@ public record ChainPatches(List<OfShard> patches) {
                     in.getInt(),
                     in.getInt(),
                     PackedChain.read(shard, in.getInt(), packed.places(), in),
-                    announced.get(shard));
+                    announced.get(shard),
+                    packed.rebuilds() == null ? null : packed.rebuilds().get(shard));
             patches.add(new OfShard(shard, new ChainPatch(dropped, changed)));
         }
         return new ChainPatches(patches);

@@ -1,5 +1,6 @@
 package dev.shardlog.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.shardlog.loglet.SegmentId;
 import org.jspecify.annotations.Nullable;
 
@@ -8,12 +9,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param last the segment to end; null for a shard's first link
  * @param adopted the link that an earlier owner could not commit, if {@code last} is the segment that it had announced
+ * @param gap how many positions are skipped between the two segments
+ * @param rebuilt what a rebuild has found, if the chain is marked for one. {@code last} is then the open segment of the result
  */
 public record Link(
         @Nullable SegmentId last,
         Segment.End end,
         Segment next,
-        @Nullable Link adopted) {
+        @Nullable Link adopted,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long gap,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ChainPatch rebuilt) {
+    public Link(@Nullable SegmentId last, Segment.End end, Segment next, @Nullable Link adopted) {
+        this(last, end, next, adopted, 0, null);
+    }
+
     public Link(@Nullable SegmentId last, Segment.End end, Segment next) {
         this(last, end, next, null);
     }

@@ -28,7 +28,8 @@ record PackedChain(
         int copies,
         List<Destination> places,
         byte[] rows,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Segment announced) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Segment announced,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RebuildMark rebuild) {
     static final int ROW_BYTES = 49;
     private static final int NONE = -1;
     private static final Segment.End OPEN = new Segment.End(NONE, 0, 0);
@@ -41,7 +42,13 @@ record PackedChain(
                 ? 0
                 : chain.segments().getFirst().id().shard();
         return new PackedChain(
-                shard, chain.epoch(), chain.copies(), List.copyOf(places.keySet()), out.array(), chain.announced());
+                shard,
+                chain.epoch(),
+                chain.copies(),
+                List.copyOf(places.keySet()),
+                out.array(),
+                chain.announced(),
+                chain.rebuild());
     }
 
     /** Writes a row for each segment, and numbers the places that it has not met before. */
@@ -69,7 +76,8 @@ record PackedChain(
                 epoch,
                 copies,
                 read(shard, Math.ceilDiv(rows.length, ROW_BYTES), places, ByteBuffer.wrap(rows)),
-                announced);
+                announced,
+                rebuild);
     }
 
     static List<Segment> read(int shard, int count, List<Destination> places, ByteBuffer in) {

@@ -1,0 +1,19 @@
+package dev.shardlog.log;
+
+/**
+ * Positions that a shard's log skips, because they may have been given to writes that are lost. Only a loss that an operator has
+ * accepted leaves one. It lies between the end of one segment and the start of the next.
+ *
+ * @param to the position at which the log goes on
+ */
+public record Gap(long from, long to) {
+    /** Skipped for each recovery. No shard gives so many positions, even with all its gaps for lost brokers. */
+    public static final long AFTER_RECOVERY = 1L << 40;
+
+    /** Skipped when two brokers of an open segment are lost. No segment holds so many positions. */
+    public static final long AFTER_LOST_BROKERS = 1L << 32;
+
+    public boolean contains(long position) {
+        return from <= position && position < to;
+    }
+}
