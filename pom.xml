@@ -22,6 +22,7 @@
     <module>core/bucket</module>
     <module>core/log</module>
     <module>core/cluster</module>
+    <module>core/archive</module>
     <module>core/reader</module>
     <module>core/documents</module>
     <module>core/query</module>
@@ -195,6 +196,11 @@
       <dependency>
         <groupId>dev.shardlog</groupId>
         <artifactId>shardlog-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.shardlog</groupId>
+        <artifactId>shardlog-archive</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

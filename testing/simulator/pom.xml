@@ -34,6 +34,10 @@
     </dependency>
     <dependency>
       <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-archive</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-indexer</artifactId>
     </dependency>
     <dependency>

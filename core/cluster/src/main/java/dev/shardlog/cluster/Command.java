@@ -29,6 +29,7 @@ public sealed interface Command
                 Command.Signed,
                 Command.Noted,
                 Command.Put,
+                ArchiveCommand,
                 MemberCommand,
                 OrderCommand,
                 CopyCommand,

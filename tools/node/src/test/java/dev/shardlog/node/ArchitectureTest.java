@@ -48,6 +48,7 @@ class ArchitectureTest {
             bucket      | runtime
             log         | runtime protocol loglet
             cluster     | runtime protocol loglet log
+            archive     | runtime protocol loglet log cluster bucket
             reader      | runtime protocol loglet log cluster
             documents   | runtime protocol loglet log cluster
             query       | runtime protocol loglet log cluster documents
@@ -119,7 +120,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(
                         packages(
-                                "runtime protocol loglet log cluster reader documents query broker objectlog metadata coordinator writer"))
+                                "runtime protocol loglet log cluster archive reader documents query broker objectlog metadata coordinator writer"))
                 .should()
                 .dependOnClassesThat(resideInAnyPackage("java.net..", "java.nio.file..", "io.netty..")
                         .or(belongToAnyOf(

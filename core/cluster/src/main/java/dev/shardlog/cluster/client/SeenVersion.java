@@ -1,5 +1,6 @@
 package dev.shardlog.cluster.client;
 
+import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
@@ -17,7 +18,7 @@ import java.util.Arrays;
  * metadata that lacks it. Nothing waits for the file, so it may say too little, but never too much.
  *
  * <pre>
- * | crc 4 | version 8 | its era 8 | layout 1 |
+ * | crc 4 | version 8 | its era 8 | debt 8 |
  * | crc 4 | version 8 | unused 8 |               up to 0.4.0, whose versions are of era 0
  * </pre>
  */
@@ -25,8 +26,7 @@ public final class SeenVersion {
     public static final String FILE = "seen-version";
 
     private static final int OLD_BYTES = Bytes.CRC_BYTES + 2 * Long.BYTES;
-    private static final int BYTES = OLD_BYTES + 1;
-    private static final byte LAYOUT = 2;
+    private static final int BYTES = OLD_BYTES + Long.BYTES;
     private static final Duration GAP = Duration.ofSeconds(1);
     /** A lone member has no other check on its disk. */
     private static final Duration GAP_FOR_LONE_MEMBER = Duration.ofMillis(50);
@@ -36,6 +36,7 @@ public final class SeenVersion {
     private final Disk disk;
     private final Worker worker;
     private Seen stored;
+    private long latestDebt;
     private boolean busy;
 
     private SeenVersion(Loop loop, MetadataClient metadata, Disk disk, Seen stored) {
@@ -44,6 +45,7 @@ public final class SeenVersion {
         this.disk = disk;
         this.worker = loop.worker("seen-version");
         this.stored = stored;
+        this.latestDebt = readDebt(disk);
     }
 
     /** Keeps the file up to date from now on. Returns what earlier runs left in it. */
@@ -55,6 +57,21 @@ public final class SeenVersion {
 
     /** Gives {@link Seen#NOTHING} if the file is missing or damaged. */
     public static Seen read(Disk disk) {
+        byte[] bytes = contents(disk);
+        ByteBuffer fields = ByteBuffer.wrap(bytes).position(Bytes.CRC_BYTES);
+        if (Bytes.isIntact(bytes)) {
+            return new Seen(fields.getLong(), fields.getLong());
+        }
+        return Bytes.isIntact(Arrays.copyOf(bytes, OLD_BYTES)) ? new Seen(fields.getLong(), 0) : Seen.NOTHING;
+    }
+
+    /** The latest {@linkplain ArchiveState#debt debt} that the node has noted, or 0. */
+    public static long readDebt(Disk disk) {
+        byte[] bytes = contents(disk);
+        return Bytes.isIntact(bytes) ? Bytes.getLong(bytes, OLD_BYTES) : 0;
+    }
+
+    private static byte[] contents(Disk disk) {
         byte[] bytes = new byte[BYTES];
         try {
             if (disk.names().contains(FILE)) {
@@ -65,11 +82,7 @@ public final class SeenVersion {
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
-        ByteBuffer fields = ByteBuffer.wrap(bytes).position(Bytes.CRC_BYTES);
-        if (Bytes.isIntact(bytes)) {
-            return new Seen(fields.getLong(), fields.getLong());
-        }
-        return Bytes.isIntact(Arrays.copyOf(bytes, OLD_BYTES)) ? new Seen(fields.getLong(), 0) : Seen.NOTHING;
+        return bytes;
     }
 
     private void update() {
@@ -78,21 +91,23 @@ public final class SeenVersion {
             return;
         }
         busy = true;
+        latestDebt = Math.max(latestDebt, ArchiveState.debt(metadata.state()));
+        long debt = latestDebt;
         boolean isNew = stored.equals(Seen.NOTHING);
         loop.after(
-                worker.run(() -> write(seen, isNew)).thenRun(() -> stored = seen),
+                worker.run(() -> write(seen, debt, isNew)).thenRun(() -> stored = seen),
                 () -> loop.schedule(metadata.members().size() == 1 ? GAP_FOR_LONE_MEMBER : GAP, () -> {
                     busy = false;
                     update();
                 }));
     }
 
-    private Done write(Seen seen, boolean isNew) throws IOException {
+    private Done write(Seen seen, long debt, boolean isNew) throws IOException {
         byte[] bytes = ByteBuffer.allocate(BYTES)
                 .putInt(0)
                 .putLong(seen.version())
                 .putLong(seen.era())
-                .put(LAYOUT)
+                .putLong(debt)
                 .array();
         try (Disk.File file = disk.open(FILE)) {
             file.write(0, ByteBuffer.wrap(Bytes.stamp(bytes)));

@@ -1,0 +1,66 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.runtime.Wire;
+
+/**
+ * How far the metadata has been archived in the bucket. The archive is a series of numbered objects for each timeline.
+ *
+ * @param timeline 0 at first; each recovery begins a later one
+ * @param claim the latest object that has been given to a node to store
+ * @param image the number of the latest object that is stored and holds a whole state
+ * @param archivedVersion that of the newest state that a recovery is sure to find
+ * @param coveredVersion the same, or the next one if that did nothing but record it
+ */
+public record ArchiveState(int timeline, Claim claim, long image, long archivedVersion, long coveredVersion) {
+    /**
+     * Only this run of this node ever stores the object of this number, so its key has one content.
+     *
+     * @param unfinished how many claims in a row, up to this one, have not been reported as stored
+     */
+    public record Claim(long number, String node, long run, int unfinished) {}
+
+    private static final String KEY = "archive";
+    private static final String DEBT_KEY = "archive/debt";
+    private static final Claim UNCLAIMED = new Claim(0, "", 0, 0);
+
+    public static ArchiveState of(ClusterState state) {
+        Stored stored = state.values().get(KEY);
+        return stored == null
+                ? new ArchiveState(0, UNCLAIMED, 0, 0, 0)
+                : Wire.decode(stored.bytes(), ArchiveState.class);
+    }
+
+    /** Begins a timeline, whose object 0 must be an image of the draft's state. */
+    public static void restart(Draft draft, int timeline) {
+        new ArchiveState(timeline, UNCLAIMED, 0, draft.version(), draft.version()).storeIn(draft);
+    }
+
+    /** The latest version that something has relied on before it was archived, or 0. It may have been archived since. */
+    public static long debt(ClusterState state) {
+        return state.versionOf(DEBT_KEY);
+    }
+
+    public static boolean isInDebt(ClusterState state) {
+        return debt(state) > 0 && !of(state).covers(debt(state)) && isKept(state);
+    }
+
+    /**
+     * False until the first object is claimed, which will hold all that came before, and once the last node that could archive
+     * has been removed.
+     */
+    public static boolean isKept(ClusterState state) {
+        return state.versionOf(KEY) > 0 && !state.hasLeft(of(state).claim().node());
+    }
+
+    public boolean covers(long version) {
+        return version <= coveredVersion;
+    }
+
+    static void owe(Draft draft) {
+        draft.values().put(DEBT_KEY, new Stored(draft.version(), new byte[0]));
+    }
+
+    void storeIn(Draft draft) {
+        draft.values().put(KEY, new Stored(draft.version(), Wire.encode(this)));
+    }
+}
