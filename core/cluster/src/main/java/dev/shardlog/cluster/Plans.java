@@ -33,6 +33,10 @@ final class Plans {
         boolean repeatsFinished = !draft.replaysOldLog()
                 && waves.isEmpty()
                 && keeping(before, to, numbers).anyMatch(plan -> plan.phase() == Plan.Phase.DONE);
+        if (!draft.replaysOldLog() && !repeatsFinished && changesNothing(before, to, numbers)) {
+            beginEmpty(draft, to, numbers, pacing);
+            return;
+        }
         NavigableMap<Integer, String> origins = new TreeMap<>();
         // Only a repeat, which must not make a rollback forget where its shards came from, looks back past an earlier
         // order.
@@ -67,6 +71,28 @@ final class Plans {
                 orderLine(origins.size(), to)
                         + (waves.size() > 1 ? " in " + waves.size() + " waves" : "")
                         + (pacing.isGuarded() ? ", guarded" : ""));
+    }
+
+    private static boolean changesNothing(ClusterState state, String to, List<Integer> numbers) {
+        return numbers.stream()
+                .map(state::shard)
+                .allMatch(shard -> shard.desired().equals(to)
+                        && shard.target().equals(to)
+                        && state.plan(shard.order()).filter(Plan::isActive).isEmpty());
+    }
+
+    /** Such an order takes no shard from an earlier one, which can therefore still be rolled back. */
+    private static void beginEmpty(Draft draft, String to, List<Integer> numbers, Pacing pacing) {
+        long order = draft.order.version();
+        NavigableMap<Integer, String> origins = new TreeMap<>();
+        numbers.forEach(number -> origins.put(number, to));
+        Plan empty = new Plan(order, to, pacing, origins, List.of(), 0, Plan.Phase.DONE, 0, 0, "", false, true);
+        draft.plans = Stream.concat(
+                        draft.plans.stream()
+                                .filter(plan -> !plan.shards(draft.before).isEmpty()),
+                        Stream.of(empty))
+                .toList();
+        draft.note(order, orderLine(origins.size(), to) + ", which changes nothing");
     }
 
     /** Whether an operator has given the latest order again, with the same condition, perhaps through another node. */

@@ -58,6 +58,20 @@ class PlansTest {
     }
 
     @Test
+    void ordersThatMoveNothingLeaveTheLastOnesRollbackAndDoNotPileUp() {
+        order("b", Pacing.AT_ONCE, 0, 1, 2);
+        steer(1, Turn.ADVANCE);
+        order("b", Pacing.AT_ONCE, 0, 1);
+        order("a", ONE_BY_ONE, 3);
+        assertThat(state.plans()).extracting(Plan::order).containsExactly(1L, 3L);
+
+        steer(3, Turn.ROLL_BACK);
+        assertThat(targets()).isEqualTo("bbba");
+        steer(1, Turn.ROLL_BACK);
+        assertThat(targets()).isEqualTo("aaaa");
+    }
+
+    @Test
     void aLaterOrderTakesItsShardsAndLeavesThePlanTheRest() {
         order("b", ONE_BY_ONE, 0, 1, 2, 3);
         order("c", Pacing.AT_ONCE, 0, 2);

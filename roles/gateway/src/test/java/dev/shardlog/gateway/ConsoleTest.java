@@ -236,6 +236,25 @@ class ConsoleTest {
         }
 
         @Test
+        void anIndexersLagIsTheAgeOfItsSearches() {
+            served.change(
+                    cluster -> cluster.conditions.put("indexer-1", new Condition("", Map.of("lag_millis", 29_000L))));
+            signIn();
+            awaitText("consumers", "indexer-129");
+            served.change(cluster -> cluster.down("indexer-1"));
+            awaitText("consumers", "indexer-1unknown");
+        }
+
+        @Test
+        void anOrderThatMovesNothingSaysSoAndOffersNoRollback() {
+            served.api.orderSwitch("brokers", "0-3", 0).join();
+            signIn();
+            awaitText("plans", "It moves no shard");
+            assertThat(find("#plans button:last-child").getDomAttribute("aria-disabled"))
+                    .isEqualTo("true");
+        }
+
+        @Test
         void aLongChainOpensAndFitsANarrowWindow() {
             served.change(cluster -> IntStream.range(0, 9).forEach(cut -> {
                 cluster.fill(0, 5);

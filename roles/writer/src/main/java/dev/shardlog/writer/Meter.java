@@ -21,11 +21,15 @@ final class Meter {
         return Math.clamp((Float.floatToIntBits((float) waitMicros) >>> DROPPED_BITS) - FIRST, 0, BUCKETS - 1);
     }
 
+    /** Counts what the log has released, so that a resend is not counted again. */
+    void logged(long count, int size) {
+        writes += count;
+        bytes += size;
+    }
+
     /** A write that waited too long counts among the waits too, so that refusing it cannot improve the p99. */
-    void record(Verdict verdict, int count, int size, int bucket) {
+    void record(Verdict verdict, int count, int bucket) {
         if (verdict == Verdict.LOGGED) {
-            writes += count;
-            bytes += size;
             waits[bucket] += count;
         } else if (verdict == Verdict.DELAYED) {
             refused += count;

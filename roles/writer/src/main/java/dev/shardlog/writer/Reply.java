@@ -20,8 +20,8 @@ final class Reply implements Waiter {
     private final BitSet open = new BitSet();
     private final Meter[] meters;
 
-    /** Each entry's number of writes, then its size. */
-    private final int[] weights;
+    /** Each entry's number of writes. */
+    private final int[] counts;
 
     private long[] unsent;
     private int unsentCount;
@@ -35,15 +35,14 @@ final class Reply implements Waiter {
         this.onNews = onNews;
         this.unsent = new long[entries * Append.Answers.FIELDS];
         this.meters = new Meter[entries];
-        this.weights = new int[2 * entries];
+        this.counts = new int[entries];
         open.set(0, entries);
     }
 
     /** Has the entry's answer measured. One that never reaches a shard is not. */
     void measure(int place, Entry entry, Meter meter) {
         meters[place] = meter;
-        weights[2 * place] = entry.count();
-        weights[2 * place + 1] = entry.size();
+        counts[place] = entry.count();
     }
 
     CompletableFuture<Append.Answers> last() {
@@ -90,7 +89,7 @@ final class Reply implements Waiter {
         for (int answer = 0; answer < unsentCount; answer++) {
             int place = answers.entry(answer);
             if (meters[place] != null) {
-                meters[place].record(answers.verdict(answer), weights[2 * place], weights[2 * place + 1], bucket);
+                meters[place].record(answers.verdict(answer), counts[place], bucket);
             }
         }
         unsentCount = 0;

@@ -257,9 +257,12 @@ public final class Writer {
             releasedWrites += batch.block().span();
             cache.add(log.shard(), batch);
             OwnedShard owned = shards.get(log.shard());
-            LeadIn leadIn = owned == null ? null : owned.leadIn();
-            if (leadIn != null) {
-                leadIn.copy(batch.block());
+            if (owned != null) {
+                owned.meter.logged(batch.block().span(), batch.block().size());
+                LeadIn leadIn = owned.leadIn();
+                if (leadIn != null) {
+                    leadIn.copy(batch.block());
+                }
             }
             tails.mayHaveNews();
         }

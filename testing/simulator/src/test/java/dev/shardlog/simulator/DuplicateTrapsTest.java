@@ -9,6 +9,7 @@ import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.Router;
 import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.Traffic;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.ProducerId;
@@ -27,6 +28,21 @@ import org.junit.jupiter.api.Test;
 
 /** Interleavings of resends with cuts, takeovers and cleanup. */
 class DuplicateTrapsTest {
+    @Test
+    void resendsDoNotCountInTheRateOfWrites() {
+        Scene scene = new Scene(1, BROKERS);
+        Scene.Call call = scene.call(0);
+        long highest = 0;
+        for (int copy = 0; copy < 40; copy++) {
+            scene.world.await(call.sendTo(scene.owner(0)));
+            scene.runMillis(100);
+            highest = Math.max(
+                    highest,
+                    Traffic.of(scene.cluster.condition(scene.owner(0)), BROKERS).writes());
+        }
+        assertThat(highest).isOne();
+    }
+
     @Test
     @Tag("trap-28")
     void anUnconfirmedWriteThatRecoveryKeepsGetsItsFirstPositionOnTheOtherBackend() {

@@ -117,6 +117,9 @@ export function onAction(changed) {
 }
 
 function describe({ state, shards, arrived, waves, released, pace }) {
+  if (shards === 0) {
+    return "It moves no shard";
+  }
   const active = state === "running" || state === "paused";
   return [
     `${count(arrived)} of ${count(shards)} shards${state === "rolled_back" ? " are back" : ""}`,
@@ -133,7 +136,7 @@ function planCard(status, plan) {
   const button = (action, label, ...states) =>
     html(
       "button",
-      states.includes(plan.state)
+      states.includes(plan.state) && plan.shards > 0
         ? { type: "button", "data-action": action, "data-order": plan.order, "data-step": plan.step }
         : { type: "button", "aria-disabled": true, "data-order": plan.order },
       label,

@@ -1,6 +1,6 @@
 // The nodes, the consumers and the history.
 
-import { byId, clock, count, html, show, size } from "./dom.js";
+import { byId, clock, count, html, show, size, wait } from "./dom.js";
 
 function dot({ name, liveness, waiting_for }, confirmed) {
   if (!confirmed) {
@@ -31,6 +31,13 @@ function figure(value, spell, partial) {
   return html("td", { class: "number" }, partial ? least : spell(value));
 }
 
+/** An indexer's position as a consumer is that of its last snapshots, which says nothing of its searches. */
+function indexerLag({ nodes, confirmed }, name) {
+  const node = nodes.find((each) => each.name === name);
+  const millis = confirmed && node?.liveness === "up" ? node.figures.lag_millis : undefined;
+  return html("td", { class: "number" }, millis === undefined ? "unknown" : wait(1000 * millis));
+}
+
 export function drawTables(status) {
   byId("layout").textContent = describeLayout(status.layout);
   show(
@@ -52,9 +59,11 @@ export function drawTables(status) {
       .map((consumer) =>
         html(
           "tr",
-          { title: consumer.indexer ? "As of its last snapshots" : "" },
+          { title: consumer.indexer ? "Its lag is the age of its searches. Its last snapshots hold the log" : "" },
           html("td", {}, consumer.name),
-          figure(consumer.lag, count, consumer.lag_partial),
+          consumer.indexer
+            ? indexerLag(status, consumer.name)
+            : figure(consumer.lag, (lag) => `${count(lag)} writes`, consumer.lag_partial),
           figure(consumer.held_bytes, size, consumer.bytes_partial),
           figure(consumer.overdue_bytes, size, consumer.bytes_partial),
         ),

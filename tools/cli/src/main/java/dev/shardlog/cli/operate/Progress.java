@@ -164,11 +164,15 @@ final class Progress {
 
     static String describe(PlanView plan) {
         boolean back = plan.state().equals("rolled_back");
-        return plan.state().replace('_', ' ') + because(plan)
+        return plan.state().replace('_', ' ')
+                + because(plan)
                 + (plan.isActive() && plan.waves().size() > 1
                         ? ", wave " + plan.released() + " of " + plan.waves().size()
                         : "")
-                + "; " + plan.arrived() + " of " + plan.shards() + " shards are " + (back ? "back" : "on " + plan.to())
+                + (plan.shards() == 0
+                        ? "; it moves no shard"
+                        : "; " + plan.arrived() + " of " + plan.shards() + " shards are "
+                                + (back ? "back" : "on " + plan.to()))
                 + (plan.moving().isEmpty() ? "" : "; waiting for " + plan.moving());
     }
 

@@ -63,7 +63,12 @@ public abstract class SteerCommand extends CliCommand {
                     undone.arrived(),
                     "rolling_back",
                     "Order " + plan.order() + " is being rolled back.");
-            progress.followRollback(undone);
+            if (undone.shards() == 0) {
+                progress.say(
+                        "rolled_back", "It moves no shard. To roll back an earlier order, name that with --order.");
+            } else {
+                progress.followRollback(undone);
+            }
         }
 
         /** After a rollback this may be its repeat, which must not go on to another order. */

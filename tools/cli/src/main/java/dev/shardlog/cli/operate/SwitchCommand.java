@@ -116,6 +116,10 @@ public final class SwitchCommand extends CliCommand {
 
     private static void printPlan(PlanView plan, PrintWriter out) {
         SwitchOrder.Pace pace = plan.pace();
+        if (plan.shards() == 0) {
+            out.println("Plan: no shard would move, since all were sent to " + plan.to() + " already.");
+            return;
+        }
         out.println(
                 "Plan: " + plan.shards() + " shards to " + plan.to() + ", of which " + plan.arrived() + " are there.");
         for (int wave = 0; wave < plan.waves().size(); wave++) {
