@@ -62,15 +62,7 @@ public interface Metadata {
      */
     long nowMicros();
 
-    /**
-     * If this node has seen the cluster's time being set within {@code age}: what it would have read that long ago, by its lowest setting since. Nothing dated since is
-     * that old, whatever the time is now. Otherwise {@link Long#MAX_VALUE}. Call it on the node's main loop.
-     */
-    default long unsteppedMicrosAgo(Duration age) {
-        return Long.MAX_VALUE;
-    }
-
-    /** Whether other nodes' clocks have been read. Nothing should be expired, or dated for expiry, before that. */
+    /** Whether other nodes' clocks have been read. No write should be dated before that. */
     boolean knowsTime();
 
     /** What each running node last said of itself, by name. */

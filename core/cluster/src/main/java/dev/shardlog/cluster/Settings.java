@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -66,10 +65,5 @@ public record Settings(
         return expected.keySet().stream()
                 .filter(name -> expected.get(name) == role)
                 .toList();
-    }
-
-    /** The retention of a segment that ended at or before this time has passed. */
-    public long expiredMicros(long nowMicros) {
-        return nowMicros - TimeUnit.MILLISECONDS.toMicros(retentionMillis);
     }
 }

@@ -14,13 +14,14 @@ import java.util.List;
  * so a cut can store it again unchanged.
  *
  * <pre>
- * 0        1           9                   17                21      22                24
- * | layout | timestamp | newest checkpoint | checkpoint size | rules | extensions size | extensions | checkpoint | entries
+ * 0        1           9                   17                21      22                24        32
+ * | layout | timestamp | newest checkpoint | checkpoint size | rules | extensions size | skipped | extensions | checkpoint | entries
  * </pre>
  *
- * {@code rules} is {@link LogRecord#rules}. The extensions are room for facts about a batch that a reader may skip, such
- * as the segment that an opening batch follows; none is written yet. Layout 1 lacks bytes 21 to 23, and has the first
- * rules.
+ * {@code rules} is {@link LogRecord#rules}, and {@code skipped} is {@link LogRecord#skippedMicros}.
+ * The extensions are room for facts about a batch that a reader may skip, such
+ * as the segment that an opening batch follows; none is written yet. Layout 2 lacks bytes 24 to 31, and has skipped
+ * nothing. Layout 1 also lacks bytes 21 to 23, and has the first rules.
  *
  * <p>Now and then a batch carries a checkpoint of the producer table, and every batch names the position of the newest one
  * that does (or -1). A takeover therefore replays a short tail, however long the segment is.
@@ -31,27 +32,29 @@ public record Batch(long position, Block block) {
     static final byte[] NO_CHECKPOINT = {};
 
     private static final byte FIRST_LAYOUT = 1;
-    private static final byte LAYOUT = 2;
+    private static final byte LAYOUT = 3;
     private static final int TIMESTAMP_AT = 1;
     private static final int NEWEST_CHECKPOINT_AT = 9;
     private static final int CHECKPOINT_SIZE_AT = 17;
     private static final int RULES_AT = 21;
     private static final int EXTENSIONS_SIZE_AT = 22;
-    private static final int HEADER_BYTES = 24;
+    private static final int SKIPPED_AT = 24;
+    private static final int HEADER_BYTES = 32;
 
     /** The array for {@link Block#frame}. */
-    static byte[] encode(int rules, long timestamp, long newestCheckpoint, byte[] checkpoint, List<Entry> entries) {
+    static byte[] encode(int rules, Now time, long newestCheckpoint, byte[] checkpoint, List<Entry> entries) {
         int size = Block.HEADER_BYTES + HEADER_BYTES + checkpoint.length;
         for (Entry entry : entries) {
             size += entry.size();
         }
         ByteBuffer out = ByteBuffer.allocate(size).position(Block.HEADER_BYTES);
         out.put(LAYOUT)
-                .putLong(timestamp)
+                .putLong(time.shardMicros())
                 .putLong(newestCheckpoint)
                 .putInt(checkpoint.length)
                 .put((byte) rules)
                 .putChar((char) 0)
+                .putLong(time.skippedMicros())
                 .put(checkpoint);
         for (Entry entry : entries) {
             entry.copyTo(out);
@@ -68,6 +71,15 @@ public record Batch(long position, Block block) {
         return payload().getLong(TIMESTAMP_AT);
     }
 
+    long skippedMicros() {
+        ByteBuffer payload = payload();
+        return payload.get(0) == LAYOUT ? payload.getLong(SKIPPED_AT) : 0;
+    }
+
+    long runningMicros() {
+        return timestamp() - skippedMicros();
+    }
+
     /** See {@link LogRecord#rules}. */
     public int rules() {
         ByteBuffer payload = payload();
@@ -77,13 +89,14 @@ public record Batch(long position, Block block) {
     /** Adds the writes at or after {@code from}, and below {@code until}. */
     public void decode(long from, long until, List<LogRecord> into) {
         long timestamp = timestamp();
+        long skippedMicros = skippedMicros();
         int rules = rules();
         long at = position;
         for (Entry entry : entries()) {
             int skip = Math.clamp(from - at, 0, entry.count());
             long next = at + skip;
             for (Write write : entry.writes(skip, Math.clamp(until - next, 0, entry.count() - skip))) {
-                into.add(new LogRecord(next++, timestamp, write, rules));
+                into.add(new LogRecord(next++, timestamp, write, rules, skippedMicros));
             }
             at += entry.count();
         }
@@ -115,12 +128,16 @@ public record Batch(long position, Block block) {
     }
 
     private static int checkpointAt(ByteBuffer payload) {
-        return payload.get(0) == FIRST_LAYOUT ? RULES_AT : HEADER_BYTES + payload.getChar(EXTENSIONS_SIZE_AT);
+        return payload.get(0) == FIRST_LAYOUT ? RULES_AT : extensionsAt(payload) + payload.getChar(EXTENSIONS_SIZE_AT);
+    }
+
+    private static int extensionsAt(ByteBuffer payload) {
+        return payload.get(0) == LAYOUT ? HEADER_BYTES : SKIPPED_AT;
     }
 
     private ByteBuffer payload() {
         ByteBuffer payload = block.payload().slice();
-        require(payload.get(0) == LAYOUT || payload.get(0) == FIRST_LAYOUT, "a batch has a known layout");
+        require(payload.get(0) >= FIRST_LAYOUT && payload.get(0) <= LAYOUT, "a batch has a known layout");
         return payload;
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.log;
 
+import dev.shardlog.protocol.ProducerId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,7 +33,7 @@ final class ForgottenProducers {
     private List<Range> ranges = new ArrayList<>();
     private boolean grown;
 
-    /** A wrong clock may have issued forgotten producers with any date up to this. */
+    /** An earlier release may have issued forgotten producers with any date up to this. */
     private long misdatedUntil;
 
     /** Call {@link #compact} after a round of these. */
@@ -43,18 +44,27 @@ final class ForgottenProducers {
 
     /**
      * Covers every producer issued up to {@code untilMicros}. If that lies ahead, it is a wrong clock's date, and right ones
-     * will give the same dates to new producers. So an id from that span is covered only while it is dated ahead.
+     * will give the same dates to new producers. So an id from that span is covered only if it lacks the
+     * {@linkplain ProducerId#isMarked mark} of new ones.
      */
     void addAllUntil(long untilMicros, long nowMicros) {
         add(0, Math.min(untilMicros, nowMicros), Long.MAX_VALUE);
-        misdatedUntil = untilMicros;
+        addUnmarkedUntil(untilMicros);
+    }
+
+    void addUnmarkedUntil(long untilMicros) {
+        misdatedUntil = Math.max(misdatedUntil, untilMicros);
+    }
+
+    /** The highest sequence that this producer may have logged before it was forgotten; 0 if there is none. */
+    long lastSequence(ProducerId producer) {
+        return producer.issuedMicros() <= misdatedUntil && misdatedUntil > 0 && !producer.isMarked()
+                ? Long.MAX_VALUE
+                : lastSequence(producer.issuedMicros());
     }
 
     /** The highest sequence that a forgotten producer of this date may have logged; 0 if there is none. */
-    long lastSequence(long issuedMicros, boolean isAhead) {
-        if (isAhead && issuedMicros <= misdatedUntil) {
-            return Long.MAX_VALUE;
-        }
+    long lastSequence(long issuedMicros) {
         long last = 0;
         for (Range range : ranges) {
             if (range.from() <= issuedMicros && issuedMicros <= range.to()) {

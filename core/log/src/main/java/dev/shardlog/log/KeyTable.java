@@ -53,9 +53,9 @@ final class KeyTable {
         return (int) (next - first) + pending.size();
     }
 
-    /** The newest receipt of a key. That of a claim counts for exactly its time, whenever it is dropped. */
+    /** The newest receipt of a key. That of a claim counts only if its timestamp is {@code keptSince} or later. */
     @Nullable
-    Receipt find(ProducerId key, Now now) {
+    Receipt find(ProducerId key, long keptSince) {
         Receipt unreleased = pending.get(key);
         if (unreleased != null) {
             return unreleased;
@@ -64,7 +64,7 @@ final class KeyTable {
         while (row >= first) {
             int at = at(row);
             if (rows[at + ISSUED] == key.issuedMicros() && rows[at + NONCE] == key.nonce()) {
-                return key.isClaim() && hasExpired(row, now)
+                return key.isClaim() && hasExpired(row, keptSince)
                         ? null
                         : new Receipt(
                                 released -> {},
@@ -111,8 +111,8 @@ final class KeyTable {
     }
 
     /** Costs only what it drops. A key is never dropped early: a full table refuses new ones instead. */
-    void expire(Now now) {
-        while (first < next && hasExpired(first, now)) {
+    void expire(long keptSince) {
+        while (first < next && hasExpired(first, keptSince)) {
             first++;
         }
         if (newest.length > LEAST_ROWS && next - first < newest.length / 3) {
@@ -120,8 +120,8 @@ final class KeyTable {
         }
     }
 
-    private boolean hasExpired(long row, Now now) {
-        return rows[at(row) + TIMESTAMP] < Math.min(now.shardMicros() - KEPT_MICROS, now.keysSinceMicros());
+    private boolean hasExpired(long row, long keptSince) {
+        return rows[at(row) + TIMESTAMP] < keptSince;
     }
 
     /** Leaves room for half as many again. */

@@ -5,10 +5,11 @@ package dev.shardlog.log;
  *
  * @param clusterMicros the cluster's time, to compare with the date of a producer's id
  * @param shardMicros the {@link ShardClock shard's time}, to compare with a timestamp
- * @param keysSinceMicros no idempotency key with this timestamp or a later one has expired, even if the time has leapt
+ * @param skippedMicros how much of the shard's time no owner has seen pass
  */
-record Now(long clusterMicros, long shardMicros, long keysSinceMicros) {
-    Now(long clusterMicros, long shardMicros) {
-        this(clusterMicros, shardMicros, Long.MAX_VALUE);
+record Now(long clusterMicros, long shardMicros, long skippedMicros) {
+    /** For how long owners have run the shard. Whatever the shard forgets ages by this, which no date moves. */
+    long runningMicros() {
+        return shardMicros - skippedMicros;
     }
 }

@@ -5,7 +5,9 @@ import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.LastEntries.Last;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.runtime.Loop;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -23,10 +25,12 @@ import org.jspecify.annotations.Nullable;
  * and {@link KeyTable idempotency keys}, which can neither crowd out producers nor expire them.
  *
  * <pre>
- * | as of position:8 | -2:8 | producers:4 | {@link PackedProducers producer}... | forgotten producers | keys
+ * | as of position:8 | -3:8 | producers:4 | {@link PackedProducers producer}... | forgotten producers | keys
+ * | keys kept since:8 | keys lost until:8 | {@link Timeline}
  * </pre>
  *
- * In the checkpoints of 0.2.0 and earlier, a watermark stands in place of the -2: any producer issued before it may have
+ * The checkpoints of 0.3.0 and 0.4.0 have -2, and end with the keys.
+ * In those of 0.2.0 and earlier, a watermark stands in its place: any producer issued before it may have
  * been forgotten. Their keys are among the producers, and nothing after those matters.
  */
 final class ProducerTable {
@@ -48,8 +52,9 @@ final class ProducerTable {
     private record Window(int spare, long lastPosition, long lastTimestamp, IntSupplier drop) {}
 
     private static final Match FRESH = new Fresh();
-    private static final long LAYOUT = -2;
-    private static final int HEADER_BYTES = 16;
+    private static final long LAYOUT = -3;
+    private static final long LAYOUT_WITHOUT_TIMES = -2;
+    private static final int FIXED_BYTES = 32;
 
     /** An id dated further ahead than this is kept until its time, and counts against a limit of its own. */
     private static final long AHEAD_MICROS = TimeUnit.SECONDS.toMicros(5);
@@ -63,7 +68,7 @@ final class ProducerTable {
     private static final long LIFETIME_MICROS = TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
 
     /** Once receipts are many, a producer that has sent this owner nothing for so long keeps only its last. */
-    private static final long DONE_AFTER_MICROS = TimeUnit.MINUTES.toMicros(5);
+    private static final Duration DONE_AFTER = Duration.ofMinutes(5);
 
     /** They are many at this fraction of their limit. */
     private static final int MANY_RECEIPTS_DIVISOR = 64;
@@ -73,7 +78,14 @@ final class ProducerTable {
     private final KnownProducers histories;
     private final ForgottenProducers forgotten = new ForgottenProducers();
     private final KeyTable keys = new KeyTable();
+    private final Timeline times = new Timeline();
     private final LogTuning tuning;
+
+    /** Keys with earlier timestamps have been dropped. */
+    private long keysKeptSince;
+
+    /** Keys with timestamps up to this one may be missing, so no new one is taken until they have expired. */
+    private long keysLostUntil = -1;
 
     /** How many of the histories are dated ahead, as of the last sweep. */
     private int datedAhead;
@@ -84,6 +96,7 @@ final class ProducerTable {
 
     ProducerTable(LogTuning tuning) {
         this(tuning, new PackedProducers());
+        times.beginIfEmpty(0);
     }
 
     private ProducerTable(LogTuning tuning, PackedProducers producers) {
@@ -93,9 +106,26 @@ final class ProducerTable {
 
     /** A table for a shard whose checkpoints are lost. It refuses every producer issued so far. */
     static ProducerTable forgetting(LogTuning tuning, long nowMicros) {
-        ProducerTable table = new ProducerTable(tuning);
+        ProducerTable table = new ProducerTable(tuning, new PackedProducers());
         table.forgotten.addAllUntil(nowMicros, nowMicros);
         return table;
+    }
+
+    /** For a table that lacks what an earlier release logged up to this timestamp. */
+    void distrustUntil(long timestamp) {
+        keysLostUntil = timestamp;
+        forgotten.addUnmarkedUntil(timestamp);
+    }
+
+    /** The clock of a new owner. It goes on from the last batch, or from the checkpoint if the shard was idle until then. */
+    ShardClock resumeClock(Loop loop, ShardLog.Owner owner, long lastTimestamp) {
+        times.beginIfEmpty(lastTimestamp);
+        long checkpointMicros = keysKeptSince == 0 ? 0 : keysKeptSince + KeyTable.KEPT_MICROS;
+        return new ShardClock(loop, owner, Math.max(lastTimestamp, checkpointMicros), times.skippedMicros());
+    }
+
+    Timeline times() {
+        return times;
     }
 
     /** The position that a checkpoint reflects everything below. */
@@ -109,11 +139,16 @@ final class ProducerTable {
         if (layout > 0) {
             table.forgotten.addAllUntil(layout - 1, nowMicros);
         }
-        if (layout == LAYOUT) {
+        if (layout == LAYOUT || layout == LAYOUT_WITHOUT_TIMES) {
             table.forgotten.decode(checkpoint);
             table.keys.decode(checkpoint);
         } else {
             table.moveOldKeys();
+        }
+        if (layout == LAYOUT) {
+            table.keysKeptSince = checkpoint.getLong();
+            table.keysLostUntil = checkpoint.getLong();
+            table.times.decode(checkpoint);
         }
         return table;
     }
@@ -153,7 +188,7 @@ final class ProducerTable {
     private Match matchUnknown(Entry entry, long nowMicros) {
         long issuedMicros = entry.producer().issuedMicros();
         boolean isAhead = isAhead(entry.producer(), nowMicros);
-        long forgottenSequence = forgottenSequence(issuedMicros, nowMicros);
+        long forgottenSequence = forgottenSequence(entry.producer(), nowMicros);
         if (entry.sequence() <= forgottenSequence) {
             return new Refused(Verdict.EXPIRED, forgottenSequence);
         }
@@ -167,10 +202,11 @@ final class ProducerTable {
         return histories.size() - datedAhead >= tuning.producers() * 5L / 4 ? new Refused(Verdict.OVERLOADED) : FRESH;
     }
 
-    private long forgottenSequence(long issuedMicros, long nowMicros) {
-        long ofItsDate = forgotten.lastSequence(issuedMicros, isAhead(issuedMicros, nowMicros));
+    private long forgottenSequence(ProducerId producer, long nowMicros) {
+        long issuedMicros = producer.issuedMicros();
+        long ofItsDate = forgotten.lastSequence(producer);
         return issuedMicros > nowMicros + FAR_AHEAD_MICROS
-                ? Math.max(ofItsDate, forgotten.lastSequence(FAR_DATE, false))
+                ? Math.max(ofItsDate, forgotten.lastSequence(FAR_DATE))
                 : ofItsDate;
     }
 
@@ -184,19 +220,32 @@ final class ProducerTable {
 
     private Match matchKey(Entry entry, Now now) {
         ProducerId key = entry.producer();
-        Receipt original = keys.find(key, now);
+        Receipt original = keys.find(key, keysKeptSince(now));
         if (original != null) {
             return original.checksum == keyChecksum(entry) ? new Resend(original) : new Refused(Verdict.CONFLICT);
         }
         if (hasExpired(key, now)) {
             return new Refused(Verdict.EXPIRED);
         }
+        if (keysLostUntil >= keysKeptSince(now)) {
+            return new Refused(Verdict.OVERLOADED);
+        }
         return keys.size() >= tuning.keys() ? new Refused(Verdict.TOO_MANY_KEYS) : FRESH;
     }
 
+    private long keysKeptSince(Now now) {
+        return Math.max(keysKeptSince, times.olderThan(KeyTable.KEPT, now));
+    }
+
+    private void expireKeys(Now now) {
+        keysKeptSince = keysKeptSince(now);
+        keys.expire(keysKeptSince);
+    }
+
     /** A claim has no date: once it has expired, its key is free again. */
-    private static boolean hasExpired(ProducerId key, Now now) {
-        long keptSinceMicros = Math.min(now.clusterMicros() - KeyTable.KEPT_MICROS, now.keysSinceMicros());
+    private boolean hasExpired(ProducerId key, Now now) {
+        // Another shard dated the claim, and this one's timestamps may lie ahead.
+        long keptSinceMicros = Math.min(now.clusterMicros() - KeyTable.KEPT_MICROS, keysKeptSince(now));
         return !key.isClaim() && -key.issuedMicros() < keptSinceMicros + KeyTable.KEPT_MICROS - LIFETIME_MICROS;
     }
 
@@ -222,7 +271,7 @@ final class ProducerTable {
 
     private @Nullable Receipt lastReceipt(ProducerId producer, Now now) {
         Receipts history = histories.get(producer);
-        return producer.isKey() ? keys.find(producer, now) : history == null ? null : history.last();
+        return producer.isKey() ? keys.find(producer, keysKeptSince(now)) : history == null ? null : history.last();
     }
 
     /** Whether this entry's key, or its sequence, is taken by one that is not released. */
@@ -242,7 +291,7 @@ final class ProducerTable {
         }
         long atMost = producer.isKey()
                 ? (hasExpired(producer, now) ? 1 : 0)
-                : forgottenSequence(producer.issuedMicros(), now.clusterMicros());
+                : forgottenSequence(producer, now.clusterMicros());
         return new Last(shard, atMost, 0, atMost > 0);
     }
 
@@ -260,10 +309,10 @@ final class ProducerTable {
 
     /** Keeps the table within its limits. It is cheap unless it sweeps, and returns whether it has. */
     boolean tidy(long released, Now now) {
-        keys.expire(now);
+        expireKeys(now);
         if (hasManyProducers()
                 || addedSinceSweep > tuning.receipts() / 4
-                || now.shardMicros() - lastSweepMicros > SWEEP_EVERY_MICROS) {
+                || now.runningMicros() - lastSweepMicros > SWEEP_EVERY_MICROS) {
             sweep(released, now);
             return true;
         }
@@ -281,13 +330,13 @@ final class ProducerTable {
 
     /** Forgets the producers that have been idle too long, and the idlest others if there are many. */
     void sweep(long released, Now now) {
-        keys.expire(now);
-        firstSweepMicros = Math.min(firstSweepMicros, now.shardMicros());
-        lastSweepMicros = now.shardMicros();
+        expireKeys(now);
+        firstSweepMicros = Math.min(firstSweepMicros, now.runningMicros());
+        lastSweepMicros = now.runningMicros();
         addedSinceSweep = 0;
         // By the shard's time, which never falls: these leave no trace at their own date, so they must stay refused.
         long farMicros = now.shardMicros() + FAR_AHEAD_MICROS;
-        long idleSince = now.shardMicros() - TimeUnit.MICROSECONDS.convert(tuning.producerIdle());
+        long idleSince = times.olderThan(tuning.producerIdle(), now);
         histories.pack(released);
         histories
                 .packed()
@@ -309,7 +358,7 @@ final class ProducerTable {
                     row.remove();
                 });
         forgotten.compact(now.clusterMicros());
-        dropReceipts(released, now.shardMicros());
+        dropReceipts(released, now);
         histories.pack(released);
     }
 
@@ -328,7 +377,7 @@ final class ProducerTable {
     }
 
     /** A pipeline that stops leaves its whole window behind. The idlest lose theirs, and a resend is then refused. */
-    private void dropReceipts(long released, long nowMicros) {
+    private void dropReceipts(long released, Now now) {
         List<Window> windows = Stream.concat(
                         histories
                                 .packed()
@@ -345,8 +394,10 @@ final class ProducerTable {
                 .sorted(Comparator.comparingLong(Window::lastPosition))
                 .toList();
         long spare = windows.stream().mapToLong(Window::spare).sum();
+        boolean hasWaited = now.runningMicros() - firstSweepMicros > TimeUnit.MICROSECONDS.convert(DONE_AFTER);
+        long doneBefore = hasWaited ? times.olderThan(DONE_AFTER, now) : 0;
         for (Window window : windows) {
-            boolean isDone = nowMicros - Math.max(window.lastTimestamp(), firstSweepMicros) > DONE_AFTER_MICROS;
+            boolean isDone = window.lastTimestamp() < doneBefore;
             if (spare <= (isDone ? tuning.receipts() / MANY_RECEIPTS_DIVISOR : tuning.receipts())) {
                 return;
             }
@@ -356,7 +407,11 @@ final class ProducerTable {
 
     /** At least the size of a checkpoint made now. */
     int maxCheckpointBytes() {
-        return HEADER_BYTES + histories.maxEncodedBytes() + forgotten.encodedBytes() + keys.maxEncodedBytes();
+        return FIXED_BYTES
+                + times.encodedBytes()
+                + histories.maxEncodedBytes()
+                + forgotten.encodedBytes()
+                + keys.maxEncodedBytes();
     }
 
     /** The table as it was before the entry at {@code asOf}, which must not lie below a released one. */
@@ -365,6 +420,7 @@ final class ProducerTable {
         histories.encode(out, asOf);
         forgotten.encode(out);
         keys.encode(out, asOf);
+        times.encode(out.putLong(keysKeptSince).putLong(keysLostUntil));
         return Arrays.copyOf(out.array(), out.position());
     }
 }

@@ -1,21 +1,33 @@
 package dev.shardlog.log;
 
 import dev.shardlog.runtime.Loop;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The time of one shard's timestamps, which never falls. It is the cluster's time, unless the last timestamp lies ahead
  * of that. Then it runs at half speed until the cluster's time has caught up. Were it to stand still instead, nothing
  * that ages by timestamps would expire meanwhile, and a shard that an earlier release dated a year ahead would fill up.
+ *
+ * <p>Where it advances faster than the monotonic clock, the difference is <em>skipped</em>: it ages nothing. So is the time
+ * between the last batch of one owner and the start of the next, who cannot tell it from a wrong date.
  */
 final class ShardClock {
     private static final int NANOS_FOR_A_SLOW_MICRO = 2000;
+
+    /** Readings of the cluster's time waver. Idempotency keys are kept ten times this much past their promise. */
+    private static final long TOLERATED_MICROS = TimeUnit.SECONDS.toMicros(1);
 
     private final Loop loop;
     private final ShardLog.Owner owner;
     private long lastMicros;
     private long lastNs;
+    private long skippedMicros;
 
-    ShardClock(Loop loop, ShardLog.Owner owner, long lastMicros) {
+    /** What it has lately gained on the monotonic clock, and not skipped. */
+    private long gainedMicros;
+
+    ShardClock(Loop loop, ShardLog.Owner owner, long lastMicros, long skippedMicros) {
+        this.skippedMicros = skippedMicros;
         this.loop = loop;
         this.owner = owner;
         this.lastMicros = lastMicros;
@@ -26,7 +38,14 @@ final class ShardClock {
         long cluster = owner.nowMicros();
         long slowMicros = (loop.nowNs() - lastNs) / NANOS_FOR_A_SLOW_MICRO;
         lastNs += slowMicros * NANOS_FOR_A_SLOW_MICRO;
-        lastMicros = Math.max(cluster, lastMicros + slowMicros);
-        return new Now(cluster, lastMicros, owner.unsteppedMicrosAgo(KeyTable.KEPT));
+        long stepMicros = Math.max(cluster - lastMicros, slowMicros);
+        lastMicros += stepMicros;
+        gainedMicros = Math.max(0, gainedMicros + stepMicros - slowMicros * NANOS_FOR_A_SLOW_MICRO / 1000);
+        if (gainedMicros > TOLERATED_MICROS) {
+            long skipMicros = Math.min(gainedMicros, stepMicros);
+            skippedMicros += skipMicros;
+            gainedMicros -= skipMicros;
+        }
+        return new Now(cluster, lastMicros, skippedMicros);
     }
 }

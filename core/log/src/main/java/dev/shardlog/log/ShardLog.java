@@ -55,9 +55,6 @@ public final class ShardLog {
         /** The cluster's time. */
         long nowMicros();
 
-        /** What that time read so long ago, if it has been set since. Otherwise {@link Long#MAX_VALUE}. */
-        long unsteppedMicrosAgo(Duration age);
-
         /** The {@link LogRecord#rules} of what is logged now. */
         int rules();
     }
@@ -107,9 +104,10 @@ public final class ShardLog {
         this.shard = shard;
         this.epoch = epoch;
         this.producers = inheritance.producers;
-        this.clock = new ShardClock(loop, owner, inheritance.timestamp);
+        this.clock = producers.resumeClock(loop, owner, inheritance.timestamp);
         this.now = clock::now;
-        this.stamped = new Now(owner.nowMicros(), inheritance.timestamp);
+        this.stamped = new Now(
+                owner.nowMicros(), inheritance.timestamp, producers.times().skippedMicros());
         this.queue = new WriteQueue(inheritance.end());
         this.checkpoints = new CheckpointSchedule(producers, tuning, owner::mayCheckpoint);
         this.onReleased = batch -> owner.released(this, batch);
@@ -176,6 +174,7 @@ public final class ShardLog {
         }
         if (queue.staged().isEmpty()) {
             stamped = clock.now();
+            producers.times().observe(stamped.shardMicros(), stamped.skippedMicros());
             owner.staged(this);
         }
         Receipt receipt = producers.add(entry, queue.next(), stamped.shardMicros(), stamped.clusterMicros());
@@ -190,8 +189,7 @@ public final class ShardLog {
             return;
         }
         byte[] checkpoint = checkpoints.forNextBatch(queue);
-        byte[] array =
-                Batch.encode(owner.rules(), stamped.shardMicros(), checkpoints.newest(), checkpoint, queue.staged());
+        byte[] array = Batch.encode(owner.rules(), stamped, checkpoints.newest(), checkpoint, queue.staged());
         Batch batch = new Batch(queue.flushed(), current.append((int) (queue.next() - queue.flushed()), array));
         OpenSegment bridged = state.bridged();
         if (bridged != null) {
@@ -328,7 +326,7 @@ public final class ShardLog {
     }
 
     private byte[] openingBatch(byte[] piece) {
-        return Batch.encode(owner.rules(), stamped.shardMicros(), -1, piece, List.of());
+        return Batch.encode(owner.rules(), stamped, -1, piece, List.of());
     }
 
     private void carryPending(OpenSegment into) {
@@ -454,7 +452,7 @@ public final class ShardLog {
         return queue.pending().isEmpty()
                 ? Duration.ZERO
                 : Duration.of(
-                        clock.now().shardMicros() - queue.pending().getFirst().timestamp(), ChronoUnit.MICROS);
+                        clock.now().runningMicros() - queue.pending().getFirst().runningMicros(), ChronoUnit.MICROS);
     }
 
     /** What the chain knows of {@link #current}. */

@@ -61,7 +61,6 @@ public final class Takeover {
     private final ChainReader reader;
     private final LogTuning tuning;
     private final long nowMicros;
-    private final long keysSinceMicros;
     private final LongConsumer memory;
 
     /** @param memory is told how many bytes the takeover now needs, and throws a transient {@link Failure} if it must wait */
@@ -73,7 +72,6 @@ public final class Takeover {
         this.reader = reader;
         this.tuning = tuning;
         this.nowMicros = owner.nowMicros();
-        this.keysSinceMicros = owner.unsteppedMicrosAgo(KeyTable.KEPT);
     }
 
     /**
@@ -187,7 +185,10 @@ public final class Takeover {
         if (Math.abs(nowMicros - endedMicros) < KeyTable.KEPT_MICROS) {
             throw broken("its idempotency keys to expire, since it has no checkpoint of its producers");
         }
-        return new Inheritance(last, length, ProducerTable.forgetting(tuning, nowMicros), endedMicros);
+        ProducerTable producers = ProducerTable.forgetting(tuning, nowMicros);
+        // The date may be wrong, in either direction.
+        producers.distrustUntil(endedMicros);
+        return new Inheritance(last, length, producers, endedMicros);
     }
 
     /** A batch that a cut carried over may point at, or hold, a checkpoint older than the segment's own first one. */
@@ -220,7 +221,9 @@ public final class Takeover {
 
     private CompletableFuture<Inheritance> replay(
             Inheritance found, Segment segment, long from, long end, int maxBytes) {
-        found.producers.tidy(from, new Now(nowMicros, Math.max(nowMicros, found.timestamp), keysSinceMicros));
+        found.producers.tidy(
+                from,
+                new Now(nowMicros, found.timestamp, found.producers.times().skippedMicros()));
         found.producers.pack(from, 0);
         memory.accept(found.producers.heapBytes());
         if (from == end) {
@@ -236,6 +239,7 @@ public final class Takeover {
                             .released();
                     position += entry.count();
                 }
+                found.producers.times().observe(batch.timestamp(), batch.skippedMicros());
                 found.timestamp = Math.max(found.timestamp, batch.timestamp());
             }
             return replay(found, segment, batches.getLast().next(), end, REPLAY_BYTES);

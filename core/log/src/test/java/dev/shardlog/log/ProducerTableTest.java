@@ -10,7 +10,7 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.World;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -33,6 +33,11 @@ class ProducerTableTest {
     private static final ProducerTable.Match EXPIRED = new ProducerTable.Refused(Verdict.EXPIRED);
     private static final long DAY = TimeUnit.DAYS.toMicros(1);
 
+    private static final String PRODUCERS_AND_KEYS = "0000000100000000000000640000000000000001000000010000000000"
+            + "0000010000000000000001000000141dd760006880a30f00000000000000000000000100000000000000320000"
+            + "000000000032000000000000000300000001800000000000000100000000000000070000000000000002000000"
+            + "141dd760006880a30f";
+
     private ProducerTable table = new ProducerTable(TUNING);
     private long nowMicros = 1000;
     private long next;
@@ -48,13 +53,13 @@ class ProducerTableTest {
     }
 
     private ProducerTable.Match match(ProducerTable in, Entry entry) {
-        ProducerTable.Match match = in.match(entry, () -> new Now(nowMicros, nowMicros));
+        ProducerTable.Match match = in.match(entry, () -> new Now(nowMicros, nowMicros, 0));
         return match instanceof ProducerTable.Refused refused ? new ProducerTable.Refused(refused.verdict()) : match;
     }
 
     private void sweep(long released, long atMicros) {
         nowMicros = atMicros;
-        table.sweep(released, new Now(atMicros, atMicros));
+        table.sweep(released, new Now(atMicros, atMicros, 0));
     }
 
     /** Offers an entry now, as a shard would, and releases it if it is new. */
@@ -62,7 +67,7 @@ class ProducerTableTest {
         ProducerTable.Match match = match(table, entry);
         if (match instanceof ProducerTable.Fresh) {
             add(entry, next++, nowMicros).released();
-            table.tidy(next, new Now(nowMicros, nowMicros));
+            table.tidy(next, new Now(nowMicros, nowMicros, 0));
             table.pack(next, 300);
         }
         return match;
@@ -261,7 +266,7 @@ class ProducerTableTest {
         nowMicros = rightMicros;
         Entry entry = entry(new ProducerId(rightMicros - 1, 1), 1, 0);
         offer(entry);
-        table.sweep(next, new Now(0, rightMicros));
+        table.sweep(next, new Now(0, rightMicros, 0));
         assertThat(offer(entry)).isInstanceOf(ProducerTable.Resend.class);
     }
 
@@ -290,21 +295,27 @@ class ProducerTableTest {
         ProducerId misdated = new ProducerId(2 * DAY, 1);
         nowMicros += DAY;
         assertThat(offer(entry(misdated, 1, 0))).isEqualTo(EXPIRED);
-        assertThat(table.lastEntry(0, misdated, next, new Now(nowMicros, nowMicros))
+        assertThat(table.lastEntry(0, misdated, next, new Now(nowMicros, nowMicros, 0))
                         .forgotten())
                 .isTrue();
-        assertThat(offer(entry(new ProducerId(nowMicros + 2_000_000, 1), 1, 0))).isEqualTo(FRESH);
+        assertThat(offer(entry(issuedAt(nowMicros + 2_000_000), 1, 0))).isEqualTo(FRESH);
     }
 
     /** By then a right clock gives the same date to new producers. */
     @Test
-    @KnownBug(id = "loss-28", failsWith = "a resend of a forgotten producer")
     void aForgottenProducerThatTheWrongClockIssuedIsStillRefusedOnceItsDateHasCome() {
         restoreMisdated();
         nowMicros += 2 * DAY;
         assertThat(offer(entry(new ProducerId(2 * DAY, 1), 1, 0)))
                 .as("a resend of a forgotten producer")
                 .isEqualTo(EXPIRED);
+        ProducerId issuedNow = issuedAt(2 * DAY);
+        assertThat(offer(entry(issuedNow, 1, 0))).isEqualTo(FRESH);
+        assertThat(offer(entry(issuedNow.continued(1, 2 * DAY), 1, 0))).isEqualTo(FRESH);
+    }
+
+    private static ProducerId issuedAt(long micros) {
+        return ProducerId.issue(new World(1).start("client"), micros);
     }
 
     @Test
@@ -317,7 +328,7 @@ class ProducerTableTest {
                 .map(resend -> ((ProducerTable.Resend) offer(resend)).original().position)
                 .containsExactly(2L, 3L, 4L);
         assertThat(offer(entry(PRODUCER, 9, 0))).isEqualTo(EXPIRED);
-        assertThat(offer(entry(new ProducerId(++nowMicros, 1), 1, 0))).isEqualTo(FRESH);
+        assertThat(offer(entry(issuedAt(++nowMicros), 1, 0))).isEqualTo(FRESH);
         assertThat(offer(entry(ProducerId.claimed(1, nowMicros), 1, 0))).isEqualTo(FRESH);
     }
 
@@ -372,11 +383,12 @@ class ProducerTableTest {
     @Test
     void aBatchShowsTheRulesThatItWasLoggedUnder() {
         add(entry(PRODUCER, 1, 0), 4, 10).released();
-        byte[] array = Batch.encode(200, 11, 5, table.checkpoint(5), List.of(entry(PRODUCER, 2, 0)));
+        byte[] array = Batch.encode(200, new Now(11, 11, 4), 5, table.checkpoint(5), List.of(entry(PRODUCER, 2, 0)));
         Batch batch = new Batch(5, Block.frame(new SegmentId(0, 1, 2), 6, 1, array));
         List<LogRecord> records = new ArrayList<>();
         batch.decode(0, batch.next(), records);
         assertThat(records).extracting(LogRecord::rules).containsExactly(200);
+        assertThat(records).extracting(LogRecord::runningMicros).containsExactly(7L);
         assertThat(batch.checkpoint()).isEqualTo(ByteBuffer.wrap(table.checkpoint(5)));
     }
 
@@ -388,10 +400,24 @@ class ProducerTableTest {
         offer(entry(PRODUCER, 1, 0));
         offer(entry(ProducerId.claiming(7), 1, 0));
         assertThat(HexFormat.of().formatHex(table.checkpoint(next)))
-                .isEqualTo("0000000000000003fffffffffffffffe0000000100000000000000640000000000000001000000010000000000"
-                        + "0000010000000000000001000000141dd760006880a30f00000000000000000000000100000000000000320000"
-                        + "000000000032000000000000000300000001800000000000000100000000000000070000000000000002000000"
-                        + "141dd760006880a30f");
+                .isEqualTo("0000000000000003fffffffffffffffd" + PRODUCERS_AND_KEYS
+                        + "000000140b5d2680ffffffffffffffff00000001" + "0".repeat(32));
+    }
+
+    @Test
+    void whatAnEarlierReleaseStoredAgesFromTheUpgradeWhateverTheDate() {
+        byte[] stored = HexFormat.of().parseHex("0000000000000003fffffffffffffffe" + PRODUCERS_AND_KEYS);
+        nowMicros = 9 * DAY;
+        table = ProducerTable.restore(TUNING, ByteBuffer.wrap(stored), nowMicros);
+        sweep(3, nowMicros);
+        table.times().beginIfEmpty(nowMicros);
+
+        sweep(3, nowMicros + KeyTable.KEPT_MICROS);
+        assertThat(match(table, entry(ProducerId.claiming(7), 1, 0))).isInstanceOf(ProducerTable.Resend.class);
+        sweep(3, nowMicros + 1);
+        assertThat(match(table, entry(ProducerId.claiming(7), 1, 0))).isEqualTo(FRESH);
+        assertThat(match(table, entry(PRODUCER, 1, 0))).isInstanceOf(ProducerTable.Resend.class);
+        assertThat(match(table, entry(new ProducerId(50, 2), 3, 0))).isEqualTo(EXPIRED);
     }
 
     /** These bytes are in stored logs. They must always decode to the same thing. */

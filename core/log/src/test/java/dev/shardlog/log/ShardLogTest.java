@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard's owners in turn, on a backend in memory that a test can tamper with. */
 class ShardLogTest implements ShardLog.Owner, Backend {
@@ -195,6 +197,25 @@ class ShardLogTest implements ShardLog.Owner, Backend {
         world.runFor(Duration.ofMillis(1));
         assertThat(append(producer).verdict()).isEqualTo(Verdict.EXPIRED);
         assertThat(append(ProducerId.issue(node)).position()).isEqualTo(1);
+
+        assertThat(append(ProducerId.claiming(7)).verdict())
+                .as("a key, since the date may have leapt")
+                .isEqualTo(Verdict.OVERLOADED);
+        world.runFor(Duration.ofMinutes(6));
+        assertThat(append(ProducerId.claiming(7)).verdict()).isEqualTo(Verdict.LOGGED);
+    }
+
+    @Test
+    void anHeirWhoseDateLiesBehindAnIdleShardsCheckpointKeepsNewKeys() {
+        append(ProducerId.claiming(6));
+        world.runFor(Duration.ofHours(1));
+        log.roll();
+        link();
+        open().confirm();
+        aheadMicros = -TimeUnit.DAYS.toMicros(1);
+        takeOver();
+        Answer claim = append(ProducerId.claiming(7));
+        assertThat(append(ProducerId.claiming(7))).isEqualTo(claim);
     }
 
     @Test
@@ -213,6 +234,47 @@ class ShardLogTest implements ShardLog.Owner, Backend {
         }
         world.runFor(Duration.ofDays(2));
         assertThat(append(ProducerId.issue(node)).timestamp()).isEqualTo(node.wallMicros());
+    }
+
+    /** With and without a checkpoint, a write and a new owner after each change of the date. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void keysAndProducersAgeByRunningTimeWhateverTheDate(int events) {
+        ProducerId producer = ProducerId.issue(node);
+        Answer numbered = append(producer);
+        Answer claim = append(ProducerId.claiming(7));
+        for (int change = 1; change <= 58; change++) {
+            aheadMicros = TimeUnit.DAYS.toMicros(change % 3 == 0 ? -change : 2 * change);
+            if ((events & 1) != 0) {
+                append(ProducerId.issue(node, nowMicros()));
+            }
+            if ((events & 2) != 0) {
+                log.roll();
+                link();
+                open().confirm();
+            }
+            if ((events & 4) != 0) {
+                takeOver();
+                open().confirm();
+            }
+            world.runFor(Duration.ofSeconds(5));
+            assertThat(append(ProducerId.claiming(7))).isEqualTo(claim);
+            assertThat(append(producer)).isEqualTo(numbered);
+        }
+        ProducerId rest = ProducerId.claimed(7, claim.timestamp());
+        assertThat(append(rest).verdict()).isEqualTo(Verdict.LOGGED);
+
+        world.runFor(KeyTable.KEPT.plusSeconds(1));
+        log.tidy();
+        assertThat(log.keyCount()).isZero();
+        assertThat(append(producer)).isEqualTo(numbered);
+        world.runFor(tuning.producerIdle());
+        log.roll();
+        link();
+        open().confirm();
+        takeOver();
+        assertThat(append(producer).verdict()).isEqualTo(Verdict.EXPIRED);
+        assertThat(append(rest).verdict()).isEqualTo(Verdict.EXPIRED);
     }
 
     /** A hundredth of the default limits, and two jobs, a key and a made-up id in every quarter of an hour. */
@@ -329,10 +391,5 @@ class ShardLogTest implements ShardLog.Owner, Backend {
                     .limit(maxBytes)
                     .toList());
         }
-    }
-
-    @Override
-    public long unsteppedMicrosAgo(Duration age) {
-        return Long.MAX_VALUE;
     }
 }

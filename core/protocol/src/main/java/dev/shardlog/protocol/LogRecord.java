@@ -5,8 +5,10 @@ package dev.shardlog.protocol;
  *
  * @param rules the version of the rules by which it is applied. Its writer fixed that when it logged the write, so
  *     replicas agree on the outcome whichever release applies it, and however much later.
+ * @param skippedMicros how much of the shard's time up to {@code timestamp} no writer saw pass, since the date leapt or the
+ *     shard had no writer. Only the cluster's own nodes are told; for other readers it is 0.
  */
-public record LogRecord(long position, long timestamp, Write write, int rules) {
+public record LogRecord(long position, long timestamp, Write write, int rules, long skippedMicros) {
     /** The rules of all that releases 0.1.0 and 0.2.0 logged. */
     public static final int FIRST_RULES = 1;
 
@@ -19,5 +21,14 @@ public record LogRecord(long position, long timestamp, Write write, int rules) {
     /** A record under the latest rules. */
     public LogRecord(long position, long timestamp, Write write) {
         this(position, timestamp, write, LATEST_RULES);
+    }
+
+    public LogRecord(long position, long timestamp, Write write, int rules) {
+        this(position, timestamp, write, rules, 0);
+    }
+
+    /** For how long the shard had been run. Unlike the timestamp, it does not leap with the date. */
+    public long runningMicros() {
+        return timestamp - skippedMicros;
     }
 }

@@ -9,13 +9,32 @@ import java.util.HexFormat;
  * so a shard that has forgotten old producers can refuse them rather than take them for new.
  */
 public record ProducerId(long issuedMicros, long nonce) {
+    /** The high 24 bits of the nonce of every id that is issued since 0.5.0. */
+    private static final long MARK = 0x5D1A65L << 40;
+
+    private static final long MARK_BITS = -1L << 40;
+
     /** For a client, which has only its own clock. */
     public static ProducerId issue(Loop loop) {
         return issue(loop, loop.wallMicros());
     }
 
     public static ProducerId issue(Loop loop, long nowMicros) {
-        return new ProducerId(nowMicros, loop.random().nextLong());
+        return marked(nowMicros, loop.random().nextLong());
+    }
+
+    private static ProducerId marked(long issuedMicros, long nonce) {
+        return new ProducerId(issuedMicros, MARK | (nonce & ~MARK_BITS));
+    }
+
+    /** Whether 0.5.0 or a later release issued it, so that no shard can have forgotten it under an earlier one. */
+    public boolean isMarked() {
+        return (nonce & MARK_BITS) == MARK;
+    }
+
+    /** An id that anyone can derive from this one. It keeps the mark, and for an unmarked id it is what earlier releases derived. */
+    public ProducerId derived(long derivedMicros, long derivedNonce) {
+        return isMarked() ? marked(derivedMicros, derivedNonce) : new ProducerId(derivedMicros, derivedNonce);
     }
 
     /** The id under which an idempotency key's first request is logged. A second one is then a resend or a conflict. */
@@ -30,7 +49,7 @@ public record ProducerId(long issuedMicros, long nonce) {
 
     /** The id for the rest of a request of which part was logged at {@code loggedMicros}, and the rest is sent elsewhere. */
     public ProducerId continued(long sequence, long loggedMicros) {
-        return new ProducerId(loggedMicros, (nonce ^ issuedMicros) * 0x9E3779B97F4A7C15L + sequence);
+        return derived(loggedMicros, (nonce ^ issuedMicros) * 0x9E3779B97F4A7C15L + sequence);
     }
 
     /** Whether it stands for an idempotency key. Then {@code issuedMicros} is the issue time's negative. */

@@ -20,7 +20,7 @@ public interface Loop extends Executor {
     /** Monotonic time, comparable only on this loop. Its origin is arbitrary, so 0 means nothing. */
     long nowNs();
 
-    /** Microseconds since 1970. It may be wrong, or jump either way, so nodes date and age things by the cluster's time. */
+    /** Microseconds since 1970. It may be wrong, or jump either way, so nodes date things by the cluster's time. */
     long wallMicros();
 
     /**

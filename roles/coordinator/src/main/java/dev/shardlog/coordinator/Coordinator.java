@@ -82,9 +82,9 @@ public final class Coordinator {
 
     private void startTrimming() {
         Trimmer trimmer = new Trimmer();
-        loop.every(
-                TRIM_EVERY,
-                new Duty(state -> metadata.knowsTime() ? trimmer.plan(state, metadata) : Optional.empty())::run);
+        metadata.onChange(() -> trimmer.observe(metadata.state(), loop.nowNs()));
+        loop.every(TRIM_EVERY, new Duty(state -> trimmer.count(state, loop.nowNs()))::run);
+        loop.every(TRIM_EVERY, new Duty(state -> trimmer.trim(state, loop.nowNs()))::run);
     }
 
     private void startWeighing(Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {

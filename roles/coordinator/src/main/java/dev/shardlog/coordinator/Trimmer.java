@@ -3,47 +3,43 @@ package dev.shardlog.coordinator;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Metadata;
-import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.ElapsedTime;
+import dev.shardlog.cluster.SegmentAges;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.log.Chain;
-import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Drops the segments whose retention has passed and which no consumer needs.
- *
- * <p>Earlier releases dated a segment's end by its writer's own clock. A date is <em>wrong</em> if it lies ahead of now,
- * or before an earlier segment's. Such a segment ended no later than those that follow it, and no later than when it was
- * first seen here, so it expires with the first of those.
- */
+/** Counts the cluster's {@link ElapsedTime}, and drops the segments whose retention has passed by it and which no consumer needs. */
 final class Trimmer {
-    /** More than two nodes' views of the cluster's time differ. */
-    private static final long SLACK_MICROS = TimeUnit.SECONDS.toMicros(5);
+    private final ElapsedTime elapsed = new ElapsedTime();
 
-    private Map<SegmentId, Long> firstSeenMicros = Map.of();
+    /** Commits the time: once a minute, or more often while segments wait for a short retention. */
+    Optional<Command> count(ClusterState state, long nowNs) {
+        long nowMillis = elapsed.count(state, nowNs);
+        long stepMillis = nowMillis - ElapsedTime.millis(state);
+        boolean isDue = stepMillis >= ElapsedTime.PERIOD.toMillis()
+                || (stepMillis > state.settings().retentionMillis() / SegmentAges.PRECISION
+                        && SegmentAges.of(state).isAnyRetained());
+        return isDue && state.isCreated() ? Optional.of(new SegmentAges(state, nowMillis).commit()) : Optional.empty();
+    }
 
-    /** The clock only sets how eager this is. The state machine checks the grounds again when it applies the trim. */
-    Optional<Command> plan(ClusterState state, Metadata clock) {
-        long nowMicros = clock.nowMicros();
-        long expiredMicros = Math.min(
-                state.settings().expiredMicros(nowMicros),
-                clock.unsteppedMicrosAgo(Duration.ofMillis(state.settings().retentionMillis())));
-        List<Chain> chains = state.shards().stream().map(Shard::chain).toList();
+    /** Call with each new state, or the time until the next plan is not counted. */
+    void observe(ClusterState state, long nowNs) {
+        var _ = elapsed.count(state, nowNs);
+    }
+
+    /** The state machine checks the grounds again when it applies the trim. */
+    Optional<Command> trim(ClusterState state, long nowNs) {
+        SegmentAges ages = new SegmentAges(state, elapsed.count(state, nowNs));
         Set<Integer> uncovered = SnapshotPointers.uncovered(state);
-        List<SegmentId> keep = firstKept(chains, expiredMicros, nowMicros).stream()
-                .filter(id -> !uncovered.contains(id.shard()))
+        List<SegmentId> keep = state.shardNumbers().stream()
+                .filter(shard -> !uncovered.contains(shard))
+                .map(ages::firstRetained)
                 .filter(id -> {
-                    Chain chain = chains.get(id.shard());
+                    Chain chain = state.shard(id.shard()).chain();
                     return chain.trim(id, state.needed(id.shard())).segments().size()
                             < chain.segments().size();
                 })
@@ -51,47 +47,5 @@ final class Trimmer {
         return keep.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new ChainCommand.Trim(keep, state.settings().retentionMillis()));
-    }
-
-    /** The oldest segment to keep of each chain in which something has expired. */
-    List<SegmentId> firstKept(List<Chain> chains, long expiredMicros, long nowMicros) {
-        Map<SegmentId, Long> misdated = new HashMap<>();
-        List<SegmentId> kept = new ArrayList<>();
-        for (Chain chain : chains) {
-            Optional.ofNullable(firstKept(chain, expiredMicros, nowMicros, misdated))
-                    .ifPresent(kept::add);
-        }
-        firstSeenMicros = misdated;
-        return kept;
-    }
-
-    /** Null if nothing has expired. It adds the wrong dates that it meets to {@code misdated}. */
-    private @Nullable SegmentId firstKept(
-            Chain chain, long expiredMicros, long nowMicros, Map<SegmentId, Long> misdated) {
-        SegmentId kept = null;
-        long latestMicros = 0;
-        boolean followsExpired = false;
-        for (Segment segment : chain.segments()) {
-            Segment.End end = segment.end();
-            boolean isBehind = end != null && end.atMicros() < latestMicros - SLACK_MICROS;
-            // Only the segment before it shows that a date lies behind, so that one must stay as long.
-            if (followsExpired && !isBehind) {
-                kept = segment.id();
-            }
-            if (end == null) {
-                break;
-            }
-            if (isBehind || end.atMicros() > nowMicros + SLACK_MICROS) {
-                long seenMicros = firstSeenMicros.getOrDefault(segment.id(), nowMicros);
-                misdated.put(segment.id(), seenMicros);
-                followsExpired = seenMicros <= expiredMicros;
-            } else if (end.atMicros() <= expiredMicros) {
-                latestMicros = Math.max(latestMicros, end.atMicros());
-                followsExpired = true;
-            } else {
-                break;
-            }
-        }
-        return kept;
     }
 }

@@ -101,6 +101,17 @@ class OutcomesTest {
     }
 
     @Test
+    void aLeapOfTheDateForgetsNoDeletionAndNoKeyedOutcome() {
+        List<Ack> acks = rig.appendAll(List.of(write(Op.DELETE, "", Conditions.Check.EXTERNAL, 9, Conditions.KEYED)));
+        rig.nowMicros = TimeUnit.DAYS.toMicros(3);
+        rig.skippedMicros = rig.nowMicros;
+        assertThat(outcomes(write(Op.UPSERT, "{}", Conditions.Check.EXTERNAL, 8, 0)))
+                .containsExactly("CONFLICT 0");
+        rebuildBoth();
+        assertThat(outcomes(acks)).containsExactly("NOT_FOUND 9");
+    }
+
+    @Test
     void aReplicaThatLagsIsWaitedForWhenTheOtherHasForgotten() {
         rig.create("shop", "{}");
         rig.cutFromLog.add("indexer-2");

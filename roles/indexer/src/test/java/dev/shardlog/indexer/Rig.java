@@ -72,6 +72,7 @@ final class Rig {
     ClusterState state;
     IndexerTuning tuning = new IndexerTuning(Duration.ofMillis(500), 1 << 20, 20_000, 2, 4096);
     long nowMicros;
+    long skippedMicros;
     int conflicts;
     int goneReads;
     long recordsRead;
@@ -233,7 +234,8 @@ final class Rig {
             int shard = write.shard(log.size());
             if (!unwritable.contains(shard)) {
                 Ack ack = new Ack(shard, log.get(shard).size(), nowMicros);
-                log.get(shard).add(new LogRecord(ack.position(), nowMicros, write));
+                log.get(shard)
+                        .add(new LogRecord(ack.position(), nowMicros, write, LogRecord.LATEST_RULES, skippedMicros));
                 acks.add(ack);
             }
         }

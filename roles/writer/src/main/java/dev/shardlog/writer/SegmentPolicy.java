@@ -5,6 +5,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SegmentAges;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Destination;
 import dev.shardlog.log.Segment;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -260,21 +262,16 @@ final class SegmentPolicy {
                 tuning.minSegmentAge(log.current().bytes()).toMillis(),
                 MAX_SEGMENT_AGE.toMillis());
         ageMillis -= ageMillis * (log.shard() % ROLL_GROUPS) / (4 * ROLL_GROUPS);
-        ageMillis = Math.max(ageMillis, overdueMillis(log.shard()) / HELD_BACK_DIVISOR);
-        if (lag.compareTo(LONG_LAG) > 0) {
-            ageMillis += ROLL_PUT_OFF.toMillis();
-        }
+        long openMillis =
+                TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - log.current().openedNs())
+                        - (lag.compareTo(LONG_LAG) > 0 ? ROLL_PUT_OFF.toMillis() : 0);
         return log.tail() > log.segment().start()
                 && (log.current().bytes() >= tuning.segmentBytes()
                         || log.isSegmentFull()
-                        || loop.hasElapsed(log.current().openedNs(), Duration.ofMillis(ageMillis)));
-    }
-
-    /** For how long the shard's oldest segment has outlived the retention. */
-    private long overdueMillis(int shard) {
-        ClusterState state = metadata.state();
-        Segment.End oldest = state.shard(shard).chain().segments().getFirst().end();
-        return oldest == null ? 0 : (state.settings().expiredMicros(metadata.nowMicros()) - oldest.atMicros()) / 1000;
+                        || (openMillis >= ageMillis
+                                && openMillis
+                                        >= SegmentAges.of(metadata.state()).overdueMillis(log.shard())
+                                                / HELD_BACK_DIVISOR));
     }
 
     private Optional<Destination> placeOn(String backend, Shard shard) {

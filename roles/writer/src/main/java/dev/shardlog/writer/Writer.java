@@ -295,11 +295,6 @@ public final class Writer {
         }
 
         @Override
-        public long unsteppedMicrosAgo(Duration age) {
-            return metadata.unsteppedMicrosAgo(age);
-        }
-
-        @Override
         public int rules() {
             return Release.rulesAt(metadata.state().format());
         }

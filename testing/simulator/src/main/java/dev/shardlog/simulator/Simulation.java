@@ -119,9 +119,7 @@ public final class Simulation {
         clients.checkTails(Duration.ofMillis(200));
 
         Registrar registrar = new Registrar(cluster);
-        if (nemesis.keepsTrueTime()) {
-            cluster.watch(new TimeWatch(cluster.node("operator")::wallMicros));
-        }
+        cluster.watch(new TimeWatch(cluster.node("operator")::wallMicros, nemesis.keepsTrueTime()));
         Optional<ApiClients> shop =
                 cluster.names(Role.INDEXER).isEmpty() ? Optional.empty() : Optional.of(new ApiClients(cluster));
 

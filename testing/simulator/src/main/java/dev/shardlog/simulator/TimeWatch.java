@@ -17,6 +17,7 @@ final class TimeWatch implements Consumer<ClusterState> {
     private static final long SLACK_MICROS = TimeUnit.SECONDS.toMicros(3);
 
     private final LongSupplier trueMicros;
+    private final boolean checksDates;
 
     /** For each shard, when each segment of its chain was first seen. It ended no earlier, and is kept from its end. */
     private final Map<Integer, Map<SegmentId, Long>> linkedMicros = new HashMap<>();
@@ -26,7 +27,9 @@ final class TimeWatch implements Consumer<ClusterState> {
 
     private long version;
 
-    TimeWatch(LongSupplier trueMicros) {
+    /** @param checksDates false if most clocks may be wrong. Cleanup is checked even then */
+    TimeWatch(LongSupplier trueMicros, boolean checksDates) {
+        this.checksDates = checksDates;
         this.trueMicros = trueMicros;
     }
 
@@ -49,7 +52,7 @@ final class TimeWatch implements Consumer<ClusterState> {
         for (Segment segment : shard.chain().segments()) {
             Segment.End end = segment.end();
             History.check(
-                    end == null || end.atMicros() <= now + SLACK_MICROS,
+                    !checksDates || end == null || end.atMicros() <= now + SLACK_MICROS,
                     "no end is dated ahead",
                     shard.number(),
                     segment.start());
@@ -61,7 +64,9 @@ final class TimeWatch implements Consumer<ClusterState> {
             trimmed.remove(segment.id());
         }
         History.check(
-                trimmed.values().stream().allMatch(linked -> linked <= settings.expiredMicros(now) + SLACK_MICROS),
+                trimmed.values().stream()
+                        .allMatch(linked -> linked
+                                <= now - TimeUnit.MILLISECONDS.toMicros(settings.retentionMillis()) + SLACK_MICROS),
                 "cleanup waits for the retention",
                 shard.number(),
                 shard.chain().head());

@@ -73,7 +73,7 @@ class FullDiskTest {
         assertThat(writes.stream().allMatch(CompletableFuture::isDone))
                 .as("moved to the other backend")
                 .isEqualTo(mayFallBack);
-        assertThat(Holdback.worst(scene.cluster.state(), BROKERS, scene.app.wallMicros()))
+        assertThat(Holdback.worst(scene.cluster.state(), BROKERS))
                 .hasValueSatisfying(worst -> assertThat(worst.consumer()).isEqualTo("stalled"));
 
         stalled.follow().commit();

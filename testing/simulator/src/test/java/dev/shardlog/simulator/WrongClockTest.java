@@ -9,7 +9,6 @@ import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.client.ClusterClock;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -154,8 +153,7 @@ class WrongClockTest {
     }
 
     @Test
-    @KnownBug(id = "loss-27", failsWith = "the resend's position")
-    void norDoesAWriterThatHasStartedSinceTheLeap() {
+    void aWriterThatHasStartedSinceALeapForgetsNoKeyEarly() {
         Scene.Call keyed = scene.new Call(ProducerId.claiming(7), 1, 0);
         Ack claim = keyed.await();
         setThreeClocks(Duration.ofMinutes(10));
@@ -164,6 +162,22 @@ class WrongClockTest {
         List<Ack> again =
                 scene.world.await(scene.router.appendNumbered(keyed.producer, 1, keyed.writes, Duration.ofSeconds(30)));
         assertThat(again.getFirst().position()).as("the resend's position").isEqualTo(claim.position());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-3, 3})
+    void aRestartWithAWrongDateNeitherShortensNorProlongsTheRetention(int days) {
+        scene.world.await(scene.clients.commit(new SettingsCommand.Configure(null, 30_000L, null, null)));
+        scene.allowCleanup();
+        scene.call(0).await();
+        var last = scene.open(0).id();
+        long beforeNs = scene.world.nowNs();
+        scene.switchTo(OBJECTS);
+        scene.runMillis(15_000);
+        scene.cluster.names().forEach(name -> scene.cluster.skewClock(name, Duration.ofDays(days)));
+        scene.cluster.names().forEach(scene.cluster::reboot);
+        scene.until("cleanup", () -> scene.shard(0).chain().find(last) == null);
+        assertThat(Duration.ofNanos(scene.world.nowNs() - beforeNs).toSeconds()).isBetween(30L, 40L);
     }
 
     @ParameterizedTest

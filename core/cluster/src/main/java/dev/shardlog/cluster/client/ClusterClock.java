@@ -10,12 +10,10 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's time: the median of five members' wall clocks, read once a second and carried on by this node's
- * monotonic clock. Whatever is dated or aged goes by it, so one wrong clock changes nothing, not even on its own node.
+ * monotonic clock. Whatever is dated goes by it, so one wrong clock changes nothing, not even on its own node.
  *
  * <p>All nodes read the same members, so they agree. No leader takes part. A source that is silent or missing votes for
  * the last median, so it takes three clocks to move a node's time, however few of them answer.
@@ -64,12 +62,6 @@ public final class ClusterClock {
     private static final Duration REPORTED_SKEW = Duration.ofSeconds(3);
     private static final long UNSET = Long.MIN_VALUE;
 
-    private static final int REMEMBERED_STEPS = 64;
-
-    /** The time was set at {@code atNs}, and had this offset until then. */
-    private record Step(long atNs, long offsetMicros) {}
-
-    private final Deque<Step> steps = new ArrayDeque<>();
     private final Loop loop;
     private final Network network;
     private final Supplier<ClusterState> state;
@@ -114,18 +106,6 @@ public final class ClusterClock {
     long nowMicros() {
         long offset = offsetMicros;
         return offset == UNSET ? loop.wallMicros() : offset + loop.nowNs() / 1000;
-    }
-
-    /** See {@link dev.shardlog.cluster.Metadata#unsteppedMicrosAgo}. */
-    long unsteppedMicrosAgo(Duration age) {
-        long earliest = Long.MAX_VALUE;
-        for (Step step : steps) {
-            if (!loop.hasElapsed(step.atNs(), age)) {
-                earliest = Math.min(
-                        earliest, step.offsetMicros() + loop.nowNs() / 1000 - TimeUnit.MICROSECONDS.convert(age));
-            }
-        }
-        return earliest;
     }
 
     /** What health should say of this node's own clock. */
@@ -288,12 +268,6 @@ public final class ClusterClock {
             votes.add(medianMicros);
         }
         long median = lowerMedian(votes);
-        if (medianMicros != UNSET && Math.abs(median - medianMicros) > HARMLESS_MICROS) {
-            steps.addLast(new Step(loop.nowNs(), medianMicros));
-            if (steps.size() > REMEMBERED_STEPS) {
-                steps.removeFirst();
-            }
-        }
         if (votes.size() >= QUORUM) {
             medianMicros = median;
         }

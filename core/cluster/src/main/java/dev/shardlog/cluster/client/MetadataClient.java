@@ -202,11 +202,6 @@ public final class MetadataClient implements Metadata {
     }
 
     @Override
-    public long unsteppedMicrosAgo(Duration age) {
-        return clock.unsteppedMicrosAgo(age);
-    }
-
-    @Override
     public boolean knowsTime() {
         return clock.isSet();
     }

@@ -3,7 +3,9 @@ package dev.shardlog.cluster.status;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.SegmentAges;
 import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.SegmentId;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
@@ -16,13 +18,14 @@ import java.util.function.Predicate;
  * @param partial whether it also keeps writes in segments whose size a takeover did not learn
  */
 public record Holdback(String consumer, long bytes, long overdueBytes, boolean partial) {
-    public static Holdback of(ClusterState state, String consumer, Predicate<String> onBackend, long nowMicros) {
-        long expiredMicros = state.settings().expiredMicros(nowMicros);
+    public static Holdback of(ClusterState state, String consumer, Predicate<String> onBackend) {
+        SegmentAges ages = SegmentAges.of(state);
         long bytes = 0;
         long overdueBytes = 0;
         boolean partial = false;
         for (Map.Entry<Integer, Long> position :
                 requireNonNull(state.consumers().get(consumer)).positions().entrySet()) {
+            SegmentId firstRetained = ages.firstRetained(position.getKey());
             for (Segment segment :
                     state.shard(position.getKey()).chain().segments().reversed()) {
                 Segment.End end = segment.end();
@@ -32,7 +35,7 @@ public record Holdback(String consumer, long bytes, long overdueBytes, boolean p
                 if (end != null && onBackend.test(segment.backend())) {
                     bytes += end.bytes();
                     partial |= segment.lacksSize();
-                    overdueBytes += end.atMicros() <= expiredMicros ? end.bytes() : 0;
+                    overdueBytes += segment.id().compareTo(firstRetained) < 0 ? end.bytes() : 0;
                 }
             }
         }
@@ -40,9 +43,9 @@ public record Holdback(String consumer, long bytes, long overdueBytes, boolean p
     }
 
     /** The consumer that keeps the most on a backend past its retention, if any keeps anything. */
-    public static Optional<Holdback> worst(ClusterState state, String backend, long nowMicros) {
+    public static Optional<Holdback> worst(ClusterState state, String backend) {
         return state.consumers().keySet().stream()
-                .map(consumer -> of(state, consumer, backend::equals, nowMicros))
+                .map(consumer -> of(state, consumer, backend::equals))
                 .filter(holdback -> holdback.overdueBytes() > 0)
                 .max(Comparator.comparingLong(Holdback::overdueBytes));
     }

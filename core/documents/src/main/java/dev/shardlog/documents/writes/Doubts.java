@@ -51,7 +51,8 @@ record Doubts(Notes notes) {
                 conditions.number(),
                 record.timestamp(),
                 new Write(Op.coded(note[0]), write.index(), write.id(), document, new byte[0]),
-                record.rules());
+                record.rules(),
+                record.skippedMicros());
     }
 
     private static String idOf(String scope, String id, long position) {

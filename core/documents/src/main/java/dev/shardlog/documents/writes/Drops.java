@@ -26,7 +26,7 @@ public final class Drops {
     /** The producer of the drops of a name that {@linkplain Names#isClearing is clearing}. Whoever logs one uses it, so each is logged once. */
     public static ProducerId producerOf(String name, Stored clearing) {
         ProducerId dropper = Wire.decode(clearing.bytes(), ProducerId.class);
-        return new ProducerId(dropper.issuedMicros(), dropper.nonce() + name.hashCode());
+        return dropper.derived(dropper.issuedMicros(), dropper.nonce() + name.hashCode());
     }
 
     /** By shard. A write finds its shard by its id, so each takes the lowest number that leads to its own. */

@@ -107,7 +107,7 @@ public final class Effects {
 
         /** Null, with nothing of it applied, if the write has to wait for the metadata. */
         public @Nullable Outcome apply(LogRecord record) throws IOException {
-            notes.advance(record.timestamp());
+            notes.advance(record.runningMicros());
             Turn turn;
             try {
                 turn = Turn.of(record);
@@ -256,7 +256,7 @@ public final class Effects {
             return turn.conditions() == null
                     ? -1
                     : notes.deletedVersion(
-                            scope, turn.write().id(), turn.record().timestamp());
+                            scope, turn.write().id(), turn.record().runningMicros());
         }
 
         /** With conditions, even an absent document's deletion is remembered, so that an older version cannot follow it. */
@@ -266,7 +266,7 @@ public final class Effects {
                 documents.put(notes.shard(), mapping, record.write().id(), null);
             }
             if (turn.conditions() != null) {
-                notes.rememberDeletion(mapping.index(), record.write().id(), version, record.timestamp());
+                notes.rememberDeletion(mapping.index(), record.write().id(), version, record.runningMicros());
             }
             return turn.outcome(
                     exists ? Outcome.Kind.DELETED : Outcome.Kind.NOT_FOUND,

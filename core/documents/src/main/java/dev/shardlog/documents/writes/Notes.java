@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard remembers besides its documents. Each note is a document of a hidden index, so it is committed,
- * snapshotted and rebuilt with the rest. Notes expire by the log's timestamps, which all replicas share.
+ * snapshotted and rebuilt with the rest. Notes expire by {@link LogRecord#runningMicros}, which all replicas share.
  *
  * <pre>
  * generation/SHARD/NAME    its version is the generation of {@link Names} that writes to the name belong to
@@ -109,7 +109,8 @@ public final class Notes {
         if (deletionsUntilMicros == UNKNOWN) {
             deletionsUntilMicros = nowMicros + DELETION_MICROS;
         }
-        if (nowMicros - sweptMicros >= SWEEP_MICROS) {
+        // The running time starts over if a shard loses its log.
+        if (Math.abs(nowMicros - sweptMicros) >= SWEEP_MICROS) {
             sweptMicros = nowMicros;
             documents.purge(shard, INDEX, nowMicros);
         }
@@ -167,7 +168,7 @@ public final class Notes {
         putUntil(
                 "outcome/" + shard + "/" + record.position(),
                 0,
-                record.timestamp() + OUTCOME_MICROS,
+                record.runningMicros() + OUTCOME_MICROS,
                 Outcome.encode(List.of(outcome)));
     }
 

@@ -215,7 +215,7 @@ final class ActionWriter {
 
     private CompletableFuture<Boolean> logOwn(Request request) {
         ProducerPool.Turn turn = producers.borrow();
-        ProducerId seed = ProducerId.issue(loop, turn.sequence());
+        ProducerId seed = new ProducerId(turn.sequence(), loop.random().nextLong());
         return log(request, turn.producer(), turn.sequence(), seed)
                 .whenComplete((expired, error) -> producers.giveBack(turn, error == null && expired));
     }

@@ -48,11 +48,9 @@ public final class ConsumerEndpoints {
     }
 
     public CompletableFuture<Reply> list(ApiCall call) {
-        long nowMicros = surveyor.nowMicros();
         return surveyor.synced()
                 .thenCompose(state -> surveyor.tails(state, state.shardNumbers())
-                        .thenCompose(tails ->
-                                offload.run(() -> Replies.ok(new ConsumerList(views(state, tails, nowMicros))))));
+                        .thenCompose(tails -> offload.run(() -> Replies.ok(new ConsumerList(views(state, tails))))));
     }
 
     public CompletableFuture<Reply> register(ApiCall call) {
@@ -77,8 +75,7 @@ public final class ConsumerEndpoints {
                             call,
                             new ConsumerCommand.Subscribe(name, call.caller().name()));
                 })
-                .thenApply(state ->
-                        Replies.ok(view(state, name, owned(state, name, call), Map.of(), surveyor.nowMicros())));
+                .thenApply(state -> Replies.ok(view(state, name, owned(state, name, call), Map.of())));
     }
 
     public CompletableFuture<Reply> remove(ApiCall call) {
@@ -186,20 +183,19 @@ public final class ConsumerEndpoints {
         return open == null ? 0 : open.start();
     }
 
-    public static List<ConsumerView> views(ClusterState state, Map<Integer, Long> tails, long nowMicros) {
+    public static List<ConsumerView> views(ClusterState state, Map<Integer, Long> tails) {
         return state.consumers().entrySet().stream()
-                .map(consumer -> view(state, consumer.getKey(), consumer.getValue(), tails, nowMicros))
+                .map(consumer -> view(state, consumer.getKey(), consumer.getValue(), tails))
                 .toList();
     }
 
-    private static ConsumerView view(
-            ClusterState state, String name, Subscription consumer, Map<Integer, Long> tails, long nowMicros) {
+    private static ConsumerView view(ClusterState state, String name, Subscription consumer, Map<Integer, Long> tails) {
         long lag = 0;
         for (Map.Entry<Integer, Long> position : consumer.positions().entrySet()) {
             Shard shard = state.shard(position.getKey());
             lag += Math.max(0, tails.getOrDefault(shard.number(), leastTail(shard)) - position.getValue());
         }
-        Holdback held = Holdback.of(state, name, backend -> true, nowMicros);
+        Holdback held = Holdback.of(state, name, backend -> true);
         return new ConsumerView(
                 name,
                 consumer.indexer(),

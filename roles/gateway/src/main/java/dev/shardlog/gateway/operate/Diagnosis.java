@@ -75,7 +75,7 @@ final class Diagnosis {
                         shardsWhere(this::hasFallenBack)),
                 LayoutViews.of(state, conditions()),
                 nodes,
-                ConsumerEndpoints.views(state, survey.tails(), survey.atMicros()),
+                ConsumerEndpoints.views(state, survey.tails()),
                 survey.atMicros());
     }
 
@@ -135,9 +135,7 @@ final class Diagnosis {
                 reasons.add(obstacle);
             }
         });
-        state.backends()
-                .keySet()
-                .forEach(backend -> room(backend).complaint(survey.atMicros()).ifPresent(reasons::add));
+        state.backends().keySet().forEach(backend -> room(backend).complaint().ifPresent(reasons::add));
         reasons.addAll(Losses.of(state));
         List<Integer> away = shardsWhere(this::hasFallenBack);
         if (!away.isEmpty()) {

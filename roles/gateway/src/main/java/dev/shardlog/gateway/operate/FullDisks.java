@@ -33,8 +33,8 @@ public final class FullDisks {
                     ClusterState state = metadata.state();
                     seenNs = loop.nowNs();
                     complaints = state.backends().keySet().stream()
-                            .flatMap(backend -> new Room(state, conditions.orElse(Map.of()), backend)
-                                    .complaint(metadata.nowMicros()).stream())
+                            .flatMap(backend ->
+                                    new Room(state, conditions.orElse(Map.of()), backend).complaint().stream())
                             .collect(joining("; "));
                 })));
     }

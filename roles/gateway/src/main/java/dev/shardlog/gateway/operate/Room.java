@@ -36,12 +36,12 @@ final class Room {
     }
 
     /** Names the full disks, and what keeps cleanup from emptying them. */
-    Optional<String> complaint(long nowMicros) {
+    Optional<String> complaint() {
         if (full().isEmpty()) {
             return Optional.empty();
         }
         return Optional.of("backend '" + backend + "' has no disk space on " + String.join(", ", full()) + "; "
-                + Holdback.worst(state, backend, nowMicros)
+                + Holdback.worst(state, backend)
                         .map(worst -> "consumer '" + worst.consumer() + "' holds back " + Sizes.of(worst.overdueBytes())
                                 + " there whose retention has passed")
                         .orElse("no consumer holds back cleanup there"));

@@ -77,7 +77,7 @@ public final class TargetCheck {
         List<String> obstacles = new ArrayList<>();
         List<String> warnings = new ArrayList<>();
         Room room = new Room(state, conditions, order.to());
-        room.complaint(surveyor.nowMicros()).ifPresent((room.refusesWrites() ? obstacles : warnings)::add);
+        room.complaint().ifPresent((room.refusesWrites() ? obstacles : warnings)::add);
         shortfall(state, order, room, conditions).ifPresent(warnings::add);
         (lenient ? warnings : obstacles).addAll(bucketProblems(state, order.to(), conditions));
 
