@@ -15,8 +15,11 @@ public record LogRecord(long position, long timestamp, Write write, int rules, l
     /** From these on, a set leaves no other spelling of the path that it changes. */
     public static final int ONE_SPELLING_RULES = 3;
 
+    /** From these on, a date may have a signed year, a zone with seconds, and the other rare forms of ISO 8601. */
+    public static final int RARE_DATES_RULES = 4;
+
     /** The newest rules that this release knows. */
-    public static final int LATEST_RULES = 3;
+    public static final int LATEST_RULES = 4;
 
     /** A record under the latest rules. */
     public LogRecord(long position, long timestamp, Write write) {

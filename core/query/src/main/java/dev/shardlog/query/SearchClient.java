@@ -73,7 +73,7 @@ public final class SearchClient {
                 // Only now is an index that those writes created sure to be in the metadata.
                 .thenCompose(searchable -> access.read(expression, (state, indexes) -> {
                     ObjectNode json = Json.object();
-                    putShards(json, state);
+                    putShards(json, state, indexes.size());
                     return JsonReply.of(200, json);
                 }));
     }
@@ -120,8 +120,9 @@ public final class SearchClient {
                 replicas.stream().map(name -> indexers.call(name, request)).toList());
     }
 
-    static ObjectNode putShards(ObjectNode json, ClusterState state) {
-        int shards = state.shards().size();
+    /** Indexes share the shards, so any number of them has all, and none has none. */
+    static ObjectNode putShards(ObjectNode json, ClusterState state, int indexes) {
+        int shards = indexes == 0 ? 0 : state.shards().size();
         return json.putObject("_shards")
                 .put("total", shards)
                 .put("successful", shards)

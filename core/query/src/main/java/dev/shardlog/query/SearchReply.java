@@ -30,7 +30,7 @@ record SearchReply(JsonReply reply, boolean improvable) {
         HitWriter hits = new HitWriter(request.names(), caller.memory());
         json.set("hits", hits(search, parts, hits));
         AggregationMerger merger = new AggregationMerger(caller.parameters().typedKeys(), caller.memory());
-        if (!search.aggregations().isEmpty()) {
+        if (!search.aggregations().isEmpty() && !search.scopes().isEmpty()) {
             merger.write(
                     json.putObject("aggregations"),
                     search.aggregations(),
@@ -57,7 +57,9 @@ record SearchReply(JsonReply reply, boolean improvable) {
                 page.isBestFirst() ? !best.isEmpty() : page.trackScores() && page.top() > 0 && total(parts) > 0;
         hits.put(
                 "max_score",
-                knowsBest ? parts.stream().map(IndexerMessages.Part::bestScore).reduce(0f, Math::max) : null);
+                knowsBest || search.scopes().isEmpty()
+                        ? parts.stream().map(IndexerMessages.Part::bestScore).reduce(0f, Math::max)
+                        : null);
         ArrayNode list = hits.putArray("hits");
         best.stream()
                 .skip(page.from())

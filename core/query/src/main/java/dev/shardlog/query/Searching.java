@@ -81,9 +81,7 @@ public final class Searching {
                 () -> new Run(indexes, parameters, body, SearchRequest::parseCount)
                         .answer(result -> completedFuture(JsonReply.of(
                                 200,
-                                withShards(
-                                        Json.object().put("count", SearchReply.total(result.parts())),
-                                        result.state())))));
+                                withShards(Json.object().put("count", SearchReply.total(result.parts())), result)))));
     }
 
     /** @param indexes a list of names, aliases and patterns */
@@ -139,14 +137,15 @@ public final class Searching {
 
     private CompletableFuture<SearchReply> word(Result result, List<IndexerMessages.Part> parts, long startNs) {
         long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
-        ObjectNode json = withShards(Json.object().put("took", took).put("timed_out", false), result.state());
+        ObjectNode json = withShards(Json.object().put("took", took).put("timed_out", false), result);
         return offload.run(
                 SearchReply.workOf(result.request().search(), parts),
                 () -> SearchReply.of(result.request(), parts, result.caller(), json));
     }
 
-    private static ObjectNode withShards(ObjectNode json, ClusterState state) {
-        SearchClient.putShards(json, state).put("skipped", 0);
+    private static ObjectNode withShards(ObjectNode json, Result result) {
+        SearchClient.putShards(json, result.state(), result.request().names().size())
+                .put("skipped", 0);
         return json;
     }
 

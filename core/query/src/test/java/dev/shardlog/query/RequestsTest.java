@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 class RequestsTest {
     private static final Mapping MAPPING = new Mapping("shop", 1, MappingJson.parse(json("""
             {"mappings": {"properties": {"n": {"type": "long"}, "d": {"type": "date"}, "t": {"type": "text"},
-              "filler": {"type": "text", "index": false}}}}""")));
+              "k": {"type": "keyword"}, "filler": {"type": "text", "index": false}}}}""")));
 
     private static JsonNode json(String text) {
         return Json.read(text.getBytes(UTF_8));
@@ -150,5 +150,22 @@ class RequestsTest {
                         .toList())
                 .isSorted()
                 .doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"term": {"k": #}}           | 42.50 | 42.5
+            {"terms": {"k": [#]}}        | 1e2   | 100.0
+            {"match": {"t": #}}          | 42.50 | 42.5
+            {"match": {"k": #}}          | 42.50 | 42.5
+            {"fuzzy": {"k": #}}          | 42.50 | 42.5
+            {"range": {"k": {"gt": #}}}  | 42.50 | 42.5
+            {"prefix": {"k": #}}         | 1e2   | 1e2
+            {"ids": {"values": [#]}}     | 0.00000010 | 0.00000010
+            {"term": {"n": #}}           | 9007199254740993.0 | 9007199254740993
+            """)
+    void aNumberStandsForTheTextThatOpenSearchMakesOfIt(String query, String number, String text) {
+        assertThat(new QueryParser(MAPPING).parse(json(query.replace("#", number))))
+                .isEqualTo(new QueryParser(MAPPING).parse(json(query.replace("#", '"' + text + '"'))));
     }
 }

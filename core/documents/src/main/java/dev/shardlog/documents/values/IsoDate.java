@@ -4,6 +4,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +13,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class IsoDate {
     private static final int MOST_FRACTION_DIGITS = 9;
+    private static final int YEAR_DIGITS = 4;
+    private static final int MOST_YEAR_DIGITS = 9;
+
+    /** Other names mean what the JVM's table of zones says, on which replicas need not agree. */
+    private static final List<String> NAMES_OF_UTC = List.of("UTC", "UT", "GMT0", "GMT");
 
     private final String text;
     private int at;
     private boolean malformed;
+    private boolean rare;
 
     private IsoDate(String text) {
         this.text = text;
@@ -34,13 +41,27 @@ final class IsoDate {
         }
     }
 
+    /** Whether it is a date in a form that releases up to 0.4.0 refused. */
+    static boolean isRare(String text) {
+        IsoDate date = new IsoDate(text);
+        try {
+            return date.read(false) != null && date.rare;
+        } catch (DateTimeException noSuchDay) {
+            return false;
+        }
+    }
+
     private @Nullable Long read(boolean roundUp) {
-        int year = digits(4);
-        boolean more = take('-');
-        int month = more ? digits(2) : 1;
-        more = more && take('-');
+        int year = year();
+        boolean hasMonth = take('-');
+        // A negative number alone counts milliseconds.
+        malformed |= year < 0 && !hasMonth;
+        int month = hasMonth ? digits(2) : 1;
+        boolean more = hasMonth && take('-');
         int day = more ? digits(2) : 1;
-        boolean timed = more && take('T');
+        boolean marked = hasMonth && take('T');
+        boolean timed = marked && at < text.length();
+        rare |= marked && !(more && timed);
         int hour = timed ? digits(2) : roundUp ? 23 : 0;
         more = timed && take(':');
         int minute = more ? digits(2) : roundUp ? 59 : 0;
@@ -50,8 +71,35 @@ final class IsoDate {
         ZoneOffset zone = timed ? zone() : ZoneOffset.UTC;
         return malformed || at < text.length()
                 ? null
-                : LocalDate.of(year, month, day).toEpochSecond(LocalTime.of(hour, minute, second), zone) * 1000
-                        + millis;
+                : clamped(
+                        LocalDate.of(year, month, day).toEpochSecond(LocalTime.of(hour, minute, second), zone), millis);
+    }
+
+    /** Java's first and last dates, which stand for "always" and "never", lie beyond a long. */
+    private static long clamped(long seconds, int millis) {
+        return Math.abs(seconds) < Long.MAX_VALUE / 1000
+                ? seconds * 1000 + millis
+                : seconds < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+
+    /** More than four digits need a sign, and a plus needs more than four. */
+    private int year() {
+        int sign = sign();
+        int year = digits(YEAR_DIGITS);
+        if (sign == 0) {
+            return year;
+        }
+        rare = true;
+        int count = YEAR_DIGITS;
+        for (; count < MOST_YEAR_DIGITS && hasDigit(); count++) {
+            year = 10 * year + digits(1);
+        }
+        malformed |= sign > 0 ? count == YEAR_DIGITS : year == 0;
+        return sign * year;
+    }
+
+    private int sign() {
+        return take('+') ? 1 : take('-') ? -1 : 0;
     }
 
     /** In whole milliseconds. */
@@ -64,13 +112,32 @@ final class IsoDate {
     }
 
     private ZoneOffset zone() {
-        int sign = take('Z') ? 0 : take('+') ? 1 : take('-') ? -1 : 0;
+        if (at == text.length() || take('Z')) {
+            return ZoneOffset.UTC;
+        }
+        boolean named = takeNameOfUtc();
+        int sign = sign();
         if (sign == 0) {
             return ZoneOffset.UTC;
         }
         int hours = digits(2);
-        int minutes = take(':') || hasDigit() ? digits(2) : 0;
-        return ZoneOffset.ofHoursMinutes(sign * hours, sign * minutes);
+        boolean colon = take(':');
+        malformed |= named && !colon;
+        int minutes = colon || hasDigit() ? digits(2) : 0;
+        boolean hasSeconds = colon && take(':');
+        rare |= hasSeconds;
+        return ZoneOffset.ofHoursMinutesSeconds(sign * hours, sign * minutes, hasSeconds ? sign * digits(2) : 0);
+    }
+
+    private boolean takeNameOfUtc() {
+        for (String name : NAMES_OF_UTC) {
+            if (text.startsWith(name, at)) {
+                at += name.length();
+                rare = true;
+                return true;
+            }
+        }
+        return false;
     }
 
     private int digits(int count) {

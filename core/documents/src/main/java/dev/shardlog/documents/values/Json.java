@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -26,9 +28,9 @@ public final class Json {
     /** An empty body counts as an empty object. */
     public static JsonNode read(byte[] body) {
         int start = Arrays.mismatch(body, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length ? BYTE_ORDER_MARK.length : 0;
-        try {
-            JsonNode json = MAPPER.readTree(body, start, body.length - start);
-            return json.isMissingNode() ? object() : json;
+        try (JsonParser parser = MAPPER.createParser(body, start, body.length - start)) {
+            JsonNode json = MAPPER.reader(new SpellingNodes(parser)).readTree(parser);
+            return json == null || json.isMissingNode() ? object() : json;
         } catch (JacksonException | NumberFormatException malformed) {
             throw Failure.invalid("malformed JSON: "
                     + (malformed instanceof JacksonException e ? e.getOriginalMessage() : malformed.getMessage()));
@@ -60,6 +62,19 @@ public final class Json {
             throw Failure.invalid("[" + what + "] must be a string, a number or a boolean");
         }
         return json.asString();
+    }
+
+    /** The term that a query means by a scalar. As in OpenSearch, a decimal is spelled as its double, so 42.50 is "42.5". */
+    public static String term(String what, JsonNode json) {
+        return json.isFloatingPointNumber() ? Double.toString(Double.parseDouble(json.asString())) : scalar(what, json);
+    }
+
+    /** The text of a value for a field of this type. A number keeps all its digits, unless it is to be a term. */
+    public static String value(String what, JsonNode json, @Nullable FieldType type) {
+        if (type == null || !type.isNumeric()) {
+            return term(what, json);
+        }
+        return json.isBigDecimal() ? json.decimalValue().toString() : scalar(what, json);
     }
 
     /** The elements of an array, or a lone value as the only one, or none if it is absent. */

@@ -53,7 +53,16 @@ public final class Values {
 
     /** Whether dynamic mapping takes this string for a date. */
     public static boolean looksLikeDate(String text) {
-        return text.length() > "2026".length() && IsoDate.millis(text, false) != null;
+        return IsoDate.millis(text, false) != null && text.indexOf('-', 1) > 0;
+    }
+
+    /** Whether it is a date in one of the forms that releases up to 0.4.0 refused, such as with a signed year. */
+    public static boolean isRareDate(String text) {
+        return IsoDate.isRare(text);
+    }
+
+    public static Failure noDate(String path, String text) {
+        return misfit(path, "date (ISO 8601, or milliseconds since 1970; date math is not supported)", text);
     }
 
     /** An exact number, of a size that keeps arithmetic on it cheap. Space around it is ignored. */
@@ -104,7 +113,7 @@ public final class Values {
             return millis;
         }
         if (!text.matches("-?\\d{1,18}(\\.\\d+)?")) {
-            throw misfit(path, "date (ISO 8601, or milliseconds since 1970; date math is not supported)", text);
+            throw noDate(path, text);
         }
         return whole(path, FieldType.DATE, text, Long.MAX_VALUE);
     }

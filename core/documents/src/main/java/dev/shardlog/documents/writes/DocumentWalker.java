@@ -161,13 +161,21 @@ public final class DocumentWalker {
         }
     }
 
-    private static Field guess(JsonParser parser) {
+    private Field guess(JsonParser parser) {
         return switch (parser.currentToken()) {
             case VALUE_NUMBER_INT -> Field.DYNAMIC_LONG;
             case VALUE_NUMBER_FLOAT -> Field.DYNAMIC_DOUBLE;
             case VALUE_TRUE, VALUE_FALSE -> Field.of(FieldType.BOOLEAN);
-            default -> Values.looksLikeDate(parser.getString()) ? Field.of(FieldType.DATE) : Field.DYNAMIC_TEXT;
+            default ->
+                Values.looksLikeDate(parser.getString()) && !isTooRare(parser.getString())
+                        ? Field.of(FieldType.DATE)
+                        : Field.DYNAMIC_TEXT;
         };
+    }
+
+    /** Whether the release that logged the document did not know this form of a date. */
+    private boolean isTooRare(String date) {
+        return rules != APPLIED && rules < LogRecord.RARE_DATES_RULES && Values.isRareDate(date);
     }
 
     void scalar(String path, Field field, Supplier<String> value) {
@@ -199,6 +207,9 @@ public final class DocumentWalker {
     private void number(String path, Field field, String text) {
         if (rules == LogRecord.FIRST_RULES && text.trim().length() < text.length()) {
             throw Failure.invalid("[" + path + "] needs a " + field.type().label() + " with no space around it");
+        }
+        if (field.type() == FieldType.DATE && isTooRare(text)) {
+            throw Values.noDate(path, text);
         }
         if (!field.dynamicNumber()) {
             sink.number(path, field, Values.number(path, field.type(), text));

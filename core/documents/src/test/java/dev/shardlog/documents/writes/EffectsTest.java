@@ -290,4 +290,28 @@ class EffectsTest {
                 .contains("needs a")
                 .doesNotContain("not [");
     }
+
+    @Test
+    void signedYearsAndZonesWithSecondsAreDatesOnlyInWhatThisReleaseLogs() throws IOException {
+        shard.apply(write(Op.UPSERT, "first", "{'since':'2020-01-01'}"));
+        List<String> dates = List.of(
+                "-0001-11-30T00:00:00+00:00", "+10000-01-01", "1890-01-01T00:00:00+00:19:32", "2020-01-01T10:00UTC");
+        for (String date : dates) {
+            for (int rules : List.of(LogRecord.ONE_SPELLING_RULES, LogRecord.LATEST_RULES)) {
+                boolean taken = rules > LogRecord.ONE_SPELLING_RULES;
+                String path = "new" + shard.log.size();
+                List<Outcome> outcomes = shard.apply(
+                        rules,
+                        List.of(
+                                write(Op.UPSERT, "a", "{'since':'" + date + "'}"),
+                                write(Op.SET, "first", "{'since':'" + date + "'}"),
+                                write(Op.UPSERT, "b", "{'" + path + "':'" + date + "'}")));
+
+                assertThat(outcomes).map(Outcome::isRefusal).as(date).containsExactly(!taken, !taken, false);
+                assertThat(shard.mapping().fields().get(path).type())
+                        .isEqualTo(taken ? FieldType.DATE : FieldType.TEXT);
+            }
+        }
+        assertThat(shard.source("a")).contains(dates.getLast());
+    }
 }

@@ -22,9 +22,11 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiTermQuery;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Fuzzy words find what Lucene's own find, also among so many changed keywords that their counts are estimates. */
+@Tag("slow")
 class FuzzySearchTest {
     private static final int PRODUCTS = 12_000;
     private static final List<String> FIELDS = List.of("brand", "tags", "fresh", "title");

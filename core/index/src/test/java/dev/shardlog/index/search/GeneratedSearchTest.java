@@ -45,11 +45,13 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each view gives the answers that plain Lucene gives for its instant, while writes and merges go on behind it. */
+@Tag("slow")
 class GeneratedSearchTest {
     private static final int VIEWS = Integer.getInteger("views", 3);
     private static final int SEARCHES_PER_VIEW = 120;

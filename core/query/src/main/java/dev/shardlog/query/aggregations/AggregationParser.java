@@ -116,7 +116,7 @@ public final class AggregationParser {
         if (!body.has("missing")) {
             return null;
         }
-        String text = Json.scalar("missing", body.get("missing"));
+        String text = Json.value("missing", body.get("missing"), column.type());
         // It stands for no stored value, so it keeps its precision.
         return column.isReal() ? Key.ofReal(Json.number(body, "missing", 0)) : column.parse(text);
     }

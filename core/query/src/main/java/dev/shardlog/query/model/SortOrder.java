@@ -107,7 +107,7 @@ public record SortOrder(By by, SearchColumn column, boolean descending, boolean 
         if (json.isNull() && column.hasTerms() && by == By.COLUMN) {
             return Key.of(missing);
         }
-        String text = Json.scalar("search_after", json);
+        String text = Json.value("search_after", json, column.type());
         if (column.isReal() && text.matches("-?Infinity")) {
             return Key.ofReal(Double.parseDouble(text));
         }

@@ -8,6 +8,7 @@ import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.runtime.Failure;
 import java.math.BigInteger;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Makes the query that suits a field's type. A field that the mapping lacks matches nothing. */
 final class FieldQueries {
@@ -47,6 +49,12 @@ final class FieldQueries {
         if (++clauses > Query.MAX_CLAUSES) {
             throw Failure.invalid("a query may have at most " + Query.MAX_CLAUSES + " clauses");
         }
+    }
+
+    /** The text that a scalar stands for in a field. */
+    String textOf(String path, String what, JsonNode value) {
+        Field field = mapping.searchable(path);
+        return Json.value(what, value, field == null ? null : field.type());
     }
 
     Query equalTo(String path, String text) {

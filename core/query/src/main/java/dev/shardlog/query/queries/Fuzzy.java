@@ -11,7 +11,7 @@ public record Fuzzy(String path, String term, Fuzziness fuzziness) implements Qu
         Json.allow(
                 "fuzzy", options, "value", "fuzziness", "prefix_length", "max_expansions", "transpositions", "boost");
         return fields.fuzzy(
-                path, Json.scalar("value", options.path("value")), Fuzziness.parse(options, "transpositions"));
+                path, Json.term("value", options.path("value")), Fuzziness.parse(options, "transpositions"));
     }
 
     @Override

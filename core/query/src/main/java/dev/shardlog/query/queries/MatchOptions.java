@@ -13,6 +13,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The options of the queries that take what a shopper typed, all read at once so that a bad one is refused whatever the field. */
 record MatchOptions(
+        JsonNode query,
         String text,
         @Nullable Analysis analysis,
         Query wordless,
@@ -52,12 +53,13 @@ record MatchOptions(
     }
 
     static MatchOptions parse(JsonNode options, boolean lenient) {
-        String text = Json.scalar("query", options.path("query"));
+        String text = Json.term("query", options.path("query"));
         if (text.length() > MAX_TEXT_CHARS) {
             throw Failure.invalid("the text of a query is longer than " + MAX_TEXT_CHARS + " characters");
         }
         Fuzziness fuzziness = Fuzziness.parse(options, "fuzzy_transpositions");
         return new MatchOptions(
+                options.path("query"),
                 text,
                 options.has("analyzer") ? Analysis.parse(options, Analysis.STANDARD) : null,
                 Json.choice(options, "zero_terms_query", Wordless.NONE) == Wordless.ALL
@@ -85,7 +87,9 @@ record MatchOptions(
             throw Failure.invalid("[analyzer] is not supported on field [" + path + "], which is not text");
         }
         try {
-            return fuzziness == null ? fields.equalTo(path, text) : fields.fuzzy(path, text, fuzziness);
+            return fuzziness == null
+                    ? fields.equalTo(path, fields.textOf(path, "query", query))
+                    : fields.fuzzy(path, text, fuzziness);
         } catch (Failure misfit) {
             if (lenient) {
                 return new MatchNone();

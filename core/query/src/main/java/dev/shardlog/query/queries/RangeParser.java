@@ -13,17 +13,18 @@ final class RangeParser {
         Json.allow("range", options, "gt", "gte", "lt", "lte", "boost");
         return fields.between(
                 path,
-                end(options, "gt", "gte"),
+                end(fields, path, options, "gt", "gte"),
                 !options.hasNonNull("gt"),
-                end(options, "lt", "lte"),
+                end(fields, path, options, "lt", "lte"),
                 !options.hasNonNull("lt"));
     }
 
-    private static @Nullable String end(JsonNode options, String open, String closed) {
+    private static @Nullable String end(
+            FieldQueries fields, String path, JsonNode options, String open, String closed) {
         if (options.hasNonNull(open) && options.hasNonNull(closed)) {
             throw Failure.invalid("[range] takes [" + open + "] or [" + closed + "], not both");
         }
         String name = options.hasNonNull(open) ? open : closed;
-        return options.hasNonNull(name) ? Json.scalar(name, options.get(name)) : null;
+        return options.hasNonNull(name) ? fields.textOf(path, name, options.get(name)) : null;
     }
 }

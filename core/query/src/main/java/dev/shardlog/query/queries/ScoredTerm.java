@@ -10,7 +10,7 @@ public record ScoredTerm(String path, String term) implements Query {
     /** Reads a {@code term}, which is scored only on some types of field. */
     static Query parse(FieldQueries fields, String path, JsonNode options) {
         Json.allow("term", options, "value", "boost");
-        return fields.equalTo(path, Json.scalar("value", options.path("value")));
+        return fields.equalTo(path, fields.textOf(path, "value", options.path("value")));
     }
 
     @Override

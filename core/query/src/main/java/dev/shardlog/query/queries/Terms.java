@@ -20,6 +20,11 @@ public record Terms(String path, Access access, List<String> terms) implements Q
         if (!clause.getValue().isArray()) {
             throw Failure.invalid("[terms] needs an array of values; looking them up in a document is not supported");
         }
-        return fields.anyOf(clause.getKey(), Json.scalars("terms", clause.getValue()));
+        return fields.anyOf(
+                clause.getKey(),
+                clause.getValue()
+                        .valueStream()
+                        .map(value -> fields.textOf(clause.getKey(), "terms", value))
+                        .toList());
     }
 }

@@ -4,6 +4,7 @@ import static dev.shardlog.gateway.http.Permission.READ;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.ApiError;
+import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.JsonBody;
@@ -210,7 +211,10 @@ public final class GetEndpoints {
 
     private static List<Wanted> parse(ApiCall call) {
         SourceFilter source = SourceOptions.of(call.query(), SourceFilter.ALL);
-        JsonNode body = StrictJson.readTree(call.body());
+        StrictJson.checkUtf8(call.body());
+        // An id that is a number keeps its spelling, as in a bulk.
+        JsonNode body = Json.read(call.body());
+        Json.members("_mget", body);
         JsonBody.allowOnly(body, "docs", "ids");
         List<Wanted> wanted = new ArrayList<>();
         for (Map.Entry<String, JsonNode> list : body.properties()) {

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -83,11 +85,13 @@ class SearchDifferentialTest {
         twins.assertAgreed();
     }
 
-    @Test
-    void theEdgesOfTheApiAgree(Servers servers) throws IOException {
-        servers.load("edges", Catalog.generate(new Random(1), 200));
+    /** Each file has requests to an index of its name. */
+    @ParameterizedTest
+    @ValueSource(strings = {"edges", "spellings"})
+    void theEdgesOfTheApiAgree(String name, Servers servers) throws IOException {
+        servers.load(name, Catalog.generate(new Random(1), 200));
         Twins twins = servers.twins();
-        try (InputStream file = requireNonNull(getClass().getResourceAsStream("edges.txt"))) {
+        try (InputStream file = requireNonNull(getClass().getResourceAsStream(name + ".txt"))) {
             new String(file.readAllBytes(), UTF_8)
                     .lines()
                     .filter(line -> !line.isBlank() && !line.startsWith("#"))
@@ -214,5 +218,15 @@ class SearchDifferentialTest {
             }
         }
         assertThat(withHits).as("searches that find something").isGreaterThan(searches / 2);
+    }
+
+    @Test
+    void aPatternThatMatchesNoIndexReportsNoShards(Servers servers) {
+        Twins twins = servers.twins();
+        for (String path : List.of("/absent*/_refresh", "/absent*/_search", "/absent*/_count")) {
+            assertThat(twins.ours.succeed("POST", path, "").get("_shards"))
+                    .as(path)
+                    .isEqualTo(twins.theirs.succeed("POST", path, "").get("_shards"));
+        }
     }
 }
