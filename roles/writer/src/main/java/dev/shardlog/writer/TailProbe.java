@@ -126,10 +126,7 @@ final class TailProbe {
                     .max(BY_REACH)
                     .filter(furthest -> furthest.next() > end)
                     .ifPresent(furthest -> {
-                        throw new Failure(
-                                Failure.Kind.INTERNAL,
-                                missing + ": positions " + end + "-" + (furthest.next() - 1)
-                                        + " are gone without it, and " + furthest.how());
+                        throw goneWithout(missing, end, furthest);
                     });
             return Done.DONE;
         });
@@ -138,6 +135,14 @@ final class TailProbe {
     private CompletableFuture<Sighting> askBriefly(Member node, Request<Long> request, String how) {
         return network.call(node.address(), request, loop.timings().metadataHedge())
                 .handle((next, silence) -> new Sighting(silence == null ? next : 0, node.name() + how));
+    }
+
+    /** What a shard waits for when a takeover has found less than someone has seen. */
+    static Failure goneWithout(String missing, long end, Sighting furthest) {
+        return new Failure(
+                Failure.Kind.INTERNAL,
+                missing + ": positions " + end + "-" + (furthest.next() - 1) + " are gone without it, and "
+                        + furthest.how());
     }
 
     /** One that is judged down may only be cut off from the metadata, so it is asked too, but not waited for. */

@@ -40,6 +40,7 @@ final class Takeovers {
     private final LogTuning tuning;
     private final SegmentPolicy policy;
     private final TailProbe sightings;
+    private final BrokerTails brokerTails;
     private final TableBudget tables;
     private final ShardLog.Owner events;
     private int pausing;
@@ -60,12 +61,14 @@ final class Takeovers {
         this.tuning = tuning;
         this.policy = policy;
         this.sightings = sightings;
+        this.brokerTails = new BrokerTails(loop, metadata);
         this.events = events;
     }
 
     void begin(List<OwnedShard> gained) {
         if (!gained.isEmpty()) {
             gained.forEach(owned -> owned.gainedNs = loop.nowNs());
+            brokerTails.follow(gained);
             gained.forEach(this::takeOver);
             loop.schedule(loop.timings().slowSeal(), () -> announce(gained));
         }
@@ -133,11 +136,15 @@ final class Takeovers {
         if (wasInDoubt || Losses.isTailInDoubt(state, owned.number)) {
             return sightings.requireNoneFrom(end, owned, state);
         }
+        return askReaders(owned, end, state).thenCompose(none -> brokerTails.requireNoneFrom(end, owned.number, state));
+    }
+
+    private CompletableFuture<Done> askReaders(OwnedShard owned, long end, ClusterState state) {
         if (TailProbe.isTailFromBucket(state, owned.number)) {
             return sightings.requireNoneBeyondStored(end, owned.number, state, "an object that its bucket lacks");
         }
         return TailProbe.isTailFromDisks(state, owned.number)
-                ? sightings.requireNoneBeyondStored(end, owned.number, state, "the latest disk of one of its brokers")
+                ? sightings.requireNoneBeyondStored(end, owned.number, state, BrokerTails.MISSING)
                 : Done.now();
     }
 

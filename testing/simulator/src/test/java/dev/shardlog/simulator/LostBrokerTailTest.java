@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.log.Segment;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two brokers confirm a write and lose power at once. One returns without it, and the other's disk is lost. */
 class LostBrokerTailTest {
@@ -74,9 +78,46 @@ class LostBrokerTailTest {
                 "broker-1 had it");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theMetadataIsAWitnessOfWritesThatAreASecondOld(boolean membersLosePower) {
+        Scene scene = scene(0);
+        scene.call(0).await();
+        scene.runMillis(2000);
+        SimDisk old = scene.cluster.node("broker-1").disk().copy();
+        scene.call(0).await();
+        scene.runMillis(1000);
+        if (membersLosePower) {
+            for (String member : scene.cluster.names(Role.METADATA)) {
+                scene.cluster.node(member).kill();
+                scene.cluster.node(member).disk().losePower();
+            }
+        }
+
+        assertWaitsUntilTheDiskIsBack(
+                scene, latest -> old, "positions 1-1 are gone without it, and the metadata records");
+    }
+
+    @Test
+    void theMetadataIsAWitnessBeforeItShowsThatTheBrokersHaveRestarted() {
+        Scene scene = scene(0);
+        scene.call(0).await();
+        scene.runMillis(2000);
+        SimDisk old = scene.cluster.node("broker-1").disk().copy();
+        scene.call(0).await();
+        scene.runMillis(1000);
+        Wires.Rule slowJoins = scene.world
+                .wires()
+                .hold(message -> message.from().startsWith("broker")
+                        && message.request() instanceof MetadataProtocol.CommitCommand);
+        scene.cluster.node("coordinator-1").schedule(Duration.ofMillis(600), slowJoins::lift);
+
+        assertWaitsUntilTheDiskIsBack(scene, latest -> old, "the metadata records");
+    }
+
     @Test
     @KnownBug(id = "loss-20", failsWith = "the shard has opened short")
-    void norWhenTheFirstDiskIsAnOldCopy() {
+    void noPositionOfTheLastSecondIsGivenAgainAfterAnOldAndAnEmptyDisk() {
         Scene scene = scene(0);
         scene.call(0).await();
         scene.runMillis(2000);

@@ -31,8 +31,6 @@ import java.util.function.Supplier;
 
 /** Shows one backend its part of the metadata. */
 public final class BackendRegistry implements Registry {
-    /** A service may have reached only one member, or the others that it reached may have restarted. */
-    private static final Duration LAST_WITNESS = Duration.ofMillis(200);
 
     private final Metadata metadata;
     private final String backend;
@@ -182,20 +180,12 @@ public final class BackendRegistry implements Registry {
 
     @Override
     public CompletableFuture<Done> vouch(Map<SegmentId, Long> tails) {
-        return metadata.askMembers(new StoredTails.Vouch(StoredTails.encode(tails)), Duration.ZERO)
-                .thenApply(heard -> Done.DONE);
+        return StoredTails.vouch(metadata, tails);
     }
 
-    /** A member forgets a tail once it is recorded, so the state is read second. */
     @Override
     public CompletableFuture<Map<SegmentId, Long>> vouched() {
-        return metadata.askMembers(new StoredTails.Ask(), LAST_WITNESS)
-                .thenCompose(answers -> metadata.sync().thenApply(state -> {
-                    Map<SegmentId, Long> tails = StoredTails.recordedIn(state);
-                    answers.forEach(heard ->
-                            StoredTails.decode(heard.tails()).forEach((id, tail) -> tails.merge(id, tail, Math::max)));
-                    return tails;
-                }));
+        return StoredTails.vouched(metadata);
     }
 
     @Override

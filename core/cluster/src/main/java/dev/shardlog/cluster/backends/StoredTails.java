@@ -2,19 +2,22 @@ package dev.shardlog.cluster.backends;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * How far object-log services have stored their open segments. A commit for each upload would be too many, so every
- * member keeps these tails in memory, and the leader records them a few times a second.
+ * How far open segments are stored, in offsets: by the word of their service on objects, and of their writer on brokers. A commit
+ * for each write would be too many, so every member keeps these tails in memory, and the leader records them a few times a second.
  *
  * <pre>
  * 0       4       8        12     20
@@ -22,7 +25,7 @@ import java.util.TreeMap;
  * </pre>
  */
 public final class StoredTails {
-    /** To every member, before a service confirms an upload. */
+    /** To every member: from a service before it confirms an upload, and from a writer soon after it has released a write. */
     @WireName("metadata.vouch-tails")
     public record Vouch(byte[] tails) implements Request<Done> {}
 
@@ -33,6 +36,9 @@ public final class StoredTails {
     /** What a member has heard, and has not seen in the state. */
     public record Unrecorded(byte[] tails) {}
 
+    /** A node may have reached only one member, or the others that it reached may have restarted. */
+    private static final Duration LAST_WITNESS = Duration.ofMillis(200);
+
     private static final String KEY = "tails";
     private static final int ENTRY_BYTES = 20;
 
@@ -41,6 +47,22 @@ public final class StoredTails {
     public static NavigableMap<SegmentId, Long> recordedIn(ClusterState state) {
         Stored stored = state.values().get(KEY);
         return stored == null ? new TreeMap<>() : decode(stored.bytes());
+    }
+
+    /** Completes without waiting for a disk, or fails transiently. */
+    public static CompletableFuture<Done> vouch(Metadata metadata, Map<SegmentId, Long> tails) {
+        return metadata.askMembers(new Vouch(encode(tails)), Duration.ZERO).thenApply(heard -> Done.DONE);
+    }
+
+    /** The furthest tails that were vouched for before this call. A member forgets one once it is recorded, so the state is read second. */
+    public static CompletableFuture<Map<SegmentId, Long>> vouched(Metadata metadata) {
+        return metadata.askMembers(new Ask(), LAST_WITNESS)
+                .thenCompose(answers -> metadata.sync().thenApply(state -> {
+                    Map<SegmentId, Long> tails = recordedIn(state);
+                    answers.forEach(
+                            heard -> decode(heard.tails()).forEach((id, tail) -> tails.merge(id, tail, Math::max)));
+                    return tails;
+                }));
     }
 
     public static Command record(ClusterState seen, Map<SegmentId, Long> tails) {
