@@ -50,6 +50,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 |---|---|
 | [Threads](threading.md) | One loop does a node's protocol work and its socket IO |
 | [The consensus library](consensus-library.md) | MicroRaft, behind a gate for old and empty disks |
+| [Telling histories apart](eras.md) | Each leader begins an era, and any node that has seen another one stops the store |
 | [The metadata feed](metadata-feed.md) | Nodes relay it in a tree |
 | [A leader that is cut off](metadata-failover.md) | Every member hears heartbeats, and followers pass requests on |
 | [The leader decides](leader-decides.md) | The log holds the rows that a command changed, with a checksum |

@@ -1,6 +1,6 @@
 # loss-20: a position is given again after two bad disks and a power loss
 
-**Fixed for damage of every kind. Open for an old disk, where no fix is possible.** A tester's lead (a model's), shown in the simulator and not on real processes.
+**Fixed for damage of every kind. For an old disk, a writer's last second stays open.** A tester's lead (a model's), shown in the simulator and not on real processes.
 
 **How it showed.** Only two brokers had a shard's last acknowledged block. They lost power within a second, before their receipts were synced. One copy rotted, and the other's disk was lost.
 The write had no sound copy, so the shard should have waited. It opened short instead.
@@ -30,5 +30,22 @@ Testers also found that damage at the start of a log made it pass for a data fil
 
 **Cost.** An append to brokers waits for two syncs in a row, and a broker makes up to twice as many. One run of `peak-brokers.json` afterwards held its 400,000 writes a second with a p99 of 11.9 ms, against a limit of 12. The first case of hang-10 no longer needs the block to be a second old. A takeover that asks witnesses waits up to 100 ms for a silent one.
 
-**Left.** One broker returns with an old copy of its whole disk, the other's is lost or old too, and nobody has seen the write. Every disk is then as it would be had the write never been sent, so only a commit to the metadata for each write could tell.
-`norWhenTheFirstDiskIsAnOldCopy` is expected to fail.
+## Old disks
+
+**How it showed.** A tester (a model) restarted real processes with one old and one empty broker disk. Writes that had been acknowledged 30 s earlier were lost, and their positions were given again.
+
+**Cause.** Only the brokers knew how long an open segment was, and one stays open for up to an hour. We had argued that only a commit for each write could tell, and so made none. That holds for the newest write alone.
+
+**Fix.** Twice a second a writer tells the metadata members how far it has released each segment on brokers (`BrokerTails`), by the way that object-log services use ([loss-8](loss-8.md)). A takeover that finds less waits.
+It always heeds the recorded tails, because a broker can answer a seal before the state shows that it has restarted.
+
+**Not taken.** Telling the members before each answer, as services do, would put the metadata's round trip into a wait of a few milliseconds.
+
+**Tests.** `LostBrokerTailTest.theMetadataIsAWitnessOfWritesThatAreASecondOld` and `theMetadataIsAWitnessBeforeItShowsThatTheBrokersHaveRestarted`.
+
+**Cost.** Up to four commits a second while shards take writes on brokers, of 20 bytes for each open segment, as on objects. The effect on speed was not measured.
+
+## Left
+
+Both disks are old or lost, nobody has seen the write, and its writer stopped before the members had word of it. Everything is then as it would be had the write never been sent.
+`noPositionOfTheLastSecondIsGivenAgainAfterAnOldAndAnEmptyDisk` is expected to fail.

@@ -1,6 +1,6 @@
 # loss-6: the metadata took an older state for the present
 
-**Open in part:** see "Left". **Found by** the operator, leads, log and stress testers (models), on real processes.
+**Fixed.** **Found by** the operator, leads, log and stress testers (models), on real processes.
 
 **How it showed.** Going from five members to three, or replacing one of three, beside one empty or old disk, lost half the acknowledged writes and gave their positions again.
 So did a lone member's old disk, and `declare-lost` of a member that was running.
@@ -29,10 +29,11 @@ A separate message for the testimony shifted the simulator's random streams; it 
 **Tests.** `OldMetadataTest`; `GateTest.aMemberThatRunsCannotBeDeclaredLost`, `aMemberThatWasDeclaredLostCountsAgainOnceItAnswers`, `nodesOnALoneMembersOwnHostDoNotVouchForItsDisk` and `aNodeRemembersItsVersionThroughAPowerLossButNotPastDamage`.
 All but the last failed with the guards taken out. Three tests that start a lone member with no nodes now have a stand-in testify. The random simulator [changes members](../readings/moves.md) too.
 
-**Cost.** A lone member waits until half of the other nodes run, and for any node on another host that stopped with it, until that starts or is declared lost. A change of members waits for a node that stopped with them, until it starts or a dropped member is declared lost. Going on with lost commands now takes
-deleting each node's `seen-version`. Each node syncs that file once a second while the metadata changes, or up to 20 times under a lone member; the effect on speed was not measured.
+**The last part, in 0.5.0.** On one machine half of the nodes still vouched, although they might have stopped when the disk was copied. We had kept that, since waiting for each lets one dead process keep a local cluster down.
+That weighed a wait above a loss, and `up` starts every node anyway. A lone member now waits for every node that is not declared lost. The rules about hosts are gone, and [eras](../eras.md) replace the checksums and the late hearing.
+`GateTest.nodesOfItsOwnHostThatStoppedLongAgoDoNotVouchForALoneMembersDisk` failed before, and passes.
 
-**Left.** On one machine half of the nodes still vouch, although they may have stopped when the disk was copied; the others get only 1 s to speak. The member cannot tell that from a restart beside dead nodes, so the only fix is to wait for each,
-and every local cluster would then stay down for one dead process. `GateTest.nodesOfItsOwnHostThatStoppedLongAgoDoNotVouchForALoneMembersDisk` is expected to fail.
-The file lags by that gap, so a disk that is older by less, with every node killed within it, passes. A witness that comes late stops a lone member,
-but cannot take back what was answered meanwhile. Three or five members ask no more once they have passed their gates. A backup of the whole cluster cannot be told from the present.
+**Cost.** A lone member waits for a dead node until it starts or is declared lost. A change of members waits for a node that stopped with them, until it starts or a dropped member is declared lost.
+Each node syncs `seen-version` once a second while the metadata changes, or up to 20 times under a lone member; the effect on speed was not measured.
+
+**Beyond it.** The file lags by that gap, so a disk that is older by less, with every node killed within it, has no witness. That is the rest of [loss-25](loss-25.md), as is a backup of the whole cluster.
