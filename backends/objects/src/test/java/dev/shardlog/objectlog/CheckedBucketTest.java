@@ -451,7 +451,7 @@ class CheckedBucketTest {
         }
 
         @Override
-        public CompletableFuture<Boolean> isVersioned() {
+        public CompletableFuture<Boolean> isVersioned(String unusedKey) {
             return completedFuture(flaw == Flaw.VERSIONED);
         }
     }

@@ -4,11 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Each call is one attempt. After a transient {@link Failure}, a put or a delete may have happened, or may still
  * happen much later. A key is only ever put with one content. A get sees every put and delete that completed before it
  * began. <b>A listing may be late:</b> it shows each put and delete after any time and in any order, and may lack a key
- * that an earlier one showed. A listing of several pages is no snapshot.
+ * that an earlier one showed. A listing of several pages is no snapshot. <b>Its keys may come in any order.</b>
  */
 public interface Bucket {
     /** A stored object. */
     record Item(String key, long size) {}
 
     /**
-     * Items in key order.
+     * One page, in the store's own order.
      *
      * @param token continues the listing; null if this page is its last
      */
@@ -56,8 +61,10 @@ public interface Bucket {
     CompletableFuture<Optional<byte[]>> get(String key, long offset, int length);
 
     /**
-     * One page of the keys that start with {@code prefix} and sort after {@code startAfter}. Any page may be empty.
+     * One page of the keys that start with {@code prefix}. Any page may be empty.
      *
+     * @param startAfter empty, or a shortcut: a store that lists in order starts after this key. Another may start anywhere,
+     *     so a key that such a listing lacks may well exist
      * @param token that of the page before, or null for the first
      */
     CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token);
@@ -65,8 +72,17 @@ public interface Bucket {
     /** Deletes up to 1,000 keys. Absent ones are no error. */
     CompletableFuture<Done> delete(List<String> keys);
 
-    /** Whether the store keeps the bytes of deleted objects. Ask after a put. */
-    default CompletableFuture<Boolean> isVersioned() {
+    /** The store's own words for a rule by which it will delete what was lately put, if it has named one. */
+    default Optional<String> expiry() {
+        return Optional.empty();
+    }
+
+    /**
+     * Whether the store keeps the bytes of deleted objects. Ask after a put.
+     *
+     * @param unusedKey may be put and deleted to find out
+     */
+    default CompletableFuture<Boolean> isVersioned(String unusedKey) {
         return completedFuture(false);
     }
 
@@ -84,16 +100,26 @@ public interface Bucket {
         return skipEmpty(prefix, startAfter, null);
     }
 
-    /** Every page of a listing. */
-    default CompletableFuture<List<Item>> listAll(String prefix, String startAfter) {
-        return listInto(new ArrayList<>(), prefix, startAfter, null);
+    /** Every listed key that starts with {@code prefix} and sorts after {@code after}, once each and in order, on any store. */
+    default CompletableFuture<List<Item>> listAll(String prefix, String after) {
+        NavigableMap<String, Item> items = new TreeMap<>();
+        return listInto(items, prefix, new HashSet<>(), null)
+                .thenApply(done -> List.copyOf(items.tailMap(after, false).values()));
     }
 
-    /** Whether listings show a key yet. */
+    /**
+     * Whether a reader that lists the key's folder finds it yet. The whole folder is listed only if a shortcut misses a key
+     * that is listed under its own name.
+     */
     default CompletableFuture<Boolean> isListed(String key) {
-        return list(key, "")
-                .thenApply(page ->
-                        !page.items().isEmpty() && page.items().getFirst().key().equals(key));
+        String folder = key.substring(0, key.lastIndexOf('/') + 1);
+        Predicate<List<Item>> shows = items -> items.stream().map(Item::key).anyMatch(key::equals);
+        return list(folder, key.substring(0, key.length() - 1))
+                .thenCompose(page -> shows.test(page.items())
+                        ? completedFuture(page.items())
+                        : listAll(key, "")
+                                .thenCompose(own -> shows.test(own) ? listAll(folder, "") : completedFuture(own)))
+                .thenApply(shows::test);
     }
 
     private CompletableFuture<Listing> skipEmpty(String prefix, String startAfter, @Nullable String token) {
@@ -103,11 +129,15 @@ public interface Bucket {
                         : completedFuture(page));
     }
 
-    private CompletableFuture<List<Item>> listInto(
-            List<Item> items, String prefix, String startAfter, @Nullable String token) {
-        return page(prefix, startAfter, token).thenCompose(page -> {
-            items.addAll(page.items());
-            return page.truncated() ? listInto(items, prefix, startAfter, page.token()) : completedFuture(items);
+    private CompletableFuture<Done> listInto(
+            Map<String, Item> items, String prefix, Set<String> tokens, @Nullable String token) {
+        return page(prefix, "", token).thenCompose(page -> {
+            page.items().forEach(item -> items.put(item.key(), item));
+            String next = page.token();
+            if (next != null && !tokens.add(next)) {
+                throw Failure.unknown("the pages of the store's listing go round in a circle");
+            }
+            return next == null ? Done.now() : listInto(items, prefix, tokens, next);
         });
     }
 }

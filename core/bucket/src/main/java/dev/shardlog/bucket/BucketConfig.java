@@ -19,6 +19,9 @@ public record BucketConfig(
         String name,
         @Nullable Keys keys,
         @Nullable TrustManagerFactory trust) {
+    /** The name of the bundled store's bucket, and of its access key. */
+    public static final String BUNDLED = "shardlog";
+
     /** An access key and its secret. */
     public record Keys(String accessKey, String secretKey) {
         @Override
@@ -29,6 +32,13 @@ public record BucketConfig(
 
     public BucketConfig(List<URI> endpoints, String region, String name, @Nullable Keys keys) {
         this(endpoints, region, name, keys, null);
+    }
+
+    /** Whether the store is the bundled one, or is on this machine. A proxy is no way to either. */
+    boolean isInternal() {
+        return (name.equals(BUNDLED) && keys != null && keys.accessKey().equals(BUNDLED))
+                || endpoints.stream()
+                        .allMatch(endpoint -> endpoint.getHost().matches("localhost|127(\\.\\d+){3}|\\[::1]"));
     }
 
     public BucketConfig {

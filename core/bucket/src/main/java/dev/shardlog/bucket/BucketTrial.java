@@ -51,12 +51,18 @@ final class BucketTrial {
                 .thenCompose(done -> expect(contents, "does not return what was just put", () -> bucket.get(key)))
                 .thenCompose(done -> expect(
                         range, "does not return the range asked for", () -> bucket.get(key, RANGE_AT, RANGE_BYTES)))
+                .thenCompose(done -> expect(
+                        contents, "does not end a range at the object's end", () -> bucket.get(key, 0, 2 * BYTES)))
+                .thenCompose(done -> putAgain(key, contents))
                 .thenCompose(done -> delete(key, ATTEMPTS))
-                .thenCompose(done -> attempt("ask for versioning", bucket::isVersioned))
+                .thenCompose(done -> attempt("ask for versioning", () -> bucket.isVersioned(key + "-versioned")))
                 .thenApply(versioned -> {
                     if (versioned) {
                         throw Failure.invalid("it is versioned, so cleanup frees nothing; suspend its versioning");
                     }
+                    bucket.expiry().ifPresent(rule -> {
+                        throw Failure.invalid("a lifecycle rule will delete the cluster's objects; remove it: " + rule);
+                    });
                     return Done.DONE;
                 });
     }
@@ -73,9 +79,24 @@ final class BucketTrial {
                                         .toList())));
     }
 
-    /** A put that had timed out may land after the delete, so one survival proves nothing. */
+    /** Retries and fences put a key again. A store may limit how often, but must not forbid it. */
+    private CompletableFuture<Done> putAgain(String key, byte[] contents) {
+        return attempt(
+                "put a key again",
+                () -> bucket.put(key, contents).exceptionally(error -> {
+                    if (!Failure.of(error).isTransient()) {
+                        throw Failure.of(error);
+                    }
+                    return Done.DONE;
+                }));
+    }
+
+    /**
+     * It names an absent key first, as the repeat of a delete does. A put that had timed out may land after the delete, so one
+     * survival proves nothing.
+     */
     private CompletableFuture<Done> delete(String key, int attempts) {
-        return attempt("delete", () -> bucket.delete(List.of(key)))
+        return attempt("delete", () -> bucket.delete(List.of(key + "-absent", key)))
                 .thenCompose(done -> attempt("get", () -> bucket.get(key)))
                 .thenCompose(found -> {
                     if (found.isPresent() && attempts == 1) {

@@ -15,14 +15,14 @@ final class CallPool implements AutoCloseable {
     /** How many are under way. Only the loop uses it. */
     int calls;
 
-    CallPool(String name, BucketConfig config, int maxConnections, Duration timeout) {
+    CallPool(String name, BucketConfig config, String root, int maxConnections, Duration timeout) {
         caller = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name(name).daemon().factory());
-        clients = CompletableFuture.supplyAsync(() -> new S3Clients(config, maxConnections, timeout), caller);
+        clients = CompletableFuture.supplyAsync(() -> new S3Clients(config, root, maxConnections, timeout), caller);
     }
 
     <T> CompletableFuture<T> call(int endpoint, Function<S3AsyncClient, CompletableFuture<T>> request) {
-        return clients.thenComposeAsync(built -> request.apply(built.get(endpoint)), caller);
+        return clients.thenComposeAsync(built -> built.get(endpoint).call(request, caller), caller);
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -22,12 +23,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.async.AsyncRequestBody;
-import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
-import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
-import software.amazon.awssdk.services.s3.model.S3Error;
 
 /**
  * A cluster's keys in a bucket of any store that speaks the S3 API. Call it on its loop. The SDK builds and signs
@@ -69,6 +66,11 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     private static final String WARM_UP_KEY = "warm-up";
 
+    /** A rule may be removed while nothing more is put in its folder. */
+    private static final Duration EXPIRY_MEMORY = Duration.ofMinutes(10);
+
+    private record Expiry(String rule, long seenAtNs) {}
+
     private final Loop loop;
     private final BucketConfig config;
     private final String root;
@@ -80,8 +82,11 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private final CallPool general;
     private volatile CallPool uploads;
 
+    /** By top folder, since a lifecycle rule may have a prefix. */
+    private final Map<String, Expiry> expiries = new ConcurrentHashMap<>();
+
     private String lastComplaint = "";
-    private volatile boolean lastPutMadeVersion;
+    private volatile boolean lastPutNamedVersion;
     private volatile boolean closed;
 
     /** Every key is stored under {@code cluster + "/"}, so that clusters can share a bucket. */
@@ -107,7 +112,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                         loop.timings().endpointSilence(), 1, PROBE_PERIOD, PROBE_PERIOD, LONGEST_PROBATION),
                 this::probe);
         this.steering = new EndpointSelector(endpoints, loop.random().nextInt(endpoints), health::standingOf);
-        this.general = new CallPool("s3-calls", config, MAX_CALLS, timeout);
+        this.general = new CallPool("s3-calls", config, root, MAX_CALLS, timeout);
         this.uploads = general;
         loop.execute(() -> {
             // The SDK takes some hundreds of milliseconds to load what a first call needs.
@@ -120,7 +125,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
      * one small object, rehearses, and keeps about this many connections open. Any thread may call, once.
      */
     public void keepWarm(int connections) {
-        uploads = new CallPool("s3-uploads", config, MAX_CALLS, timeout);
+        uploads = new CallPool("s3-uploads", config, root, MAX_CALLS, timeout);
         Runnable touch = () -> {
             for (int connection = 0; connection < connections; connection++) {
                 loop.detach(touchUploads());
@@ -175,26 +180,32 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                                                 .checksumCRC32C(
                                                         checksumHeader(Bytes.crc32c(contents, 0, contents.length))),
                                         AsyncRequestBody.fromBytesUnsafe(contents))
-                                .thenApply(this::acknowledge)));
+                                .thenApply(stored -> acknowledge(key, stored))));
     }
 
-    /** The SDK takes any 200 for success. A store that has stored an object answers with its tag, and with no body. */
-    private Done acknowledge(PutObjectResponse stored) {
-        SdkHttpResponse http = stored.sdkHttpResponse();
-        boolean hasBody = http.firstMatchingHeader("Content-Length")
-                .map(length -> !length.equals("0"))
-                .orElseGet(() ->
-                        http.firstMatchingHeader("Content-Type").orElse("").contains("xml"));
-        if (stored.eTag() == null || hasBody) {
-            throw Failure.unknown("the store answered a put with a body or with no ETag, so it may not have stored it");
+    private Done acknowledge(String key, PutObjectResponse stored) {
+        S3Answers.requireStored(stored);
+        lastPutNamedVersion = S3Versioning.namesVersion(stored.versionId());
+        String folder = key.substring(0, key.indexOf('/') + 1);
+        if (stored.expiration() == null) {
+            expiries.remove(folder);
+        } else {
+            expiries.put(folder, new Expiry(stored.expiration(), System.nanoTime()));
         }
-        lastPutMadeVersion = stored.versionId() != null && !stored.versionId().equals("null");
         return Done.DONE;
     }
 
     @Override
+    public Optional<String> expiry() {
+        return expiries.values().stream()
+                .filter(expiry -> System.nanoTime() - expiry.seenAtNs() < EXPIRY_MEMORY.toNanos())
+                .map(Expiry::rule)
+                .findFirst();
+    }
+
+    @Override
     public CompletableFuture<Optional<byte[]>> get(String key) {
-        return fetch(steering.choose(root + key), key, null);
+        return fetch(steering.choose(root + key), key, null, new WholeBody());
     }
 
     @Override
@@ -207,11 +218,16 @@ public final class S3Bucket implements Bucket, AutoCloseable {
             // S3 ignores a malformed range, and would send the whole object.
             return failedFuture(Failure.invalid("cannot read " + length + " bytes at offset " + offset));
         }
-        return fetch(endpoint, key, "bytes=" + offset + "-" + (offset + length - 1));
+        WholeBody body = new WholeBody();
+        return fetch(endpoint, key, "bytes=" + offset + "-" + (offset + length - 1), body)
+                .thenApply(found -> {
+                    found.ifPresent(bytes -> S3Answers.requireRange(offset, length, body.contentRange(), bytes.length));
+                    return found;
+                });
     }
 
-    private CompletableFuture<Optional<byte[]>> fetch(int endpoint, String key, @Nullable String range) {
-        WholeBody body = new WholeBody();
+    private CompletableFuture<Optional<byte[]>> fetch(
+            int endpoint, String key, @Nullable String range, WholeBody body) {
         body.watch(loop, timeout, () -> general.calls);
         return call(
                         general,
@@ -234,72 +250,37 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         return pageAt(steering.choose(), prefix, startAfter, token);
     }
 
+    /** Some stores refuse {@code startAfter}, and some refuse it beside a token. */
     private CompletableFuture<Listing> pageAt(int endpoint, String prefix, String startAfter, @Nullable String token) {
+        boolean skips = token == null && !startAfter.isEmpty();
         return call(
-                general,
-                endpoint,
-                s3 -> s3.listObjectsV2(list -> list.bucket(config.name())
-                                .prefix(root + prefix)
-                                .startAfter(startAfter.isEmpty() ? null : root + startAfter)
-                                .continuationToken(token))
-                        .thenApply(page -> {
-                            if (page.isTruncated() == null) {
-                                throw Failure.unknown("the store answered a listing with something else");
-                            }
-                            String next = page.isTruncated() ? page.nextContinuationToken() : null;
-                            if (page.isTruncated() && (next == null || next.isEmpty() || next.equals(token))) {
-                                throw Failure.unknown("the store cut a listing short, with no token to go on from");
-                            }
-                            return new Listing(
-                                    page.contents().stream()
-                                            .map(item -> new Item(item.key().substring(root.length()), item.size()))
-                                            .toList(),
-                                    next);
-                        }));
+                        general,
+                        endpoint,
+                        s3 -> S3Errors.orElse(
+                                s3.listObjectsV2(list -> list.bucket(config.name())
+                                                .prefix(root + prefix)
+                                                .startAfter(skips ? root + startAfter : null)
+                                                .continuationToken(token))
+                                        .thenApply(page -> Optional.of(S3Answers.listing(page, root, prefix, token))),
+                                error -> skips && S3Errors.isFinal(error),
+                                Optional.<Listing>empty()))
+                .thenCompose(page -> page.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> pageAt(endpoint, prefix, "", null)));
     }
 
-    /** Without the right to ask, or in a store that cannot say, the answer to the last put decides. */
     @Override
-    public CompletableFuture<Boolean> isVersioned() {
-        return call(
-                general,
-                steering.choose(),
-                s3 -> s3.getBucketVersioning(request -> request.bucket(config.name()))
-                        .thenApply(versioning -> versioning.status() == BucketVersioningStatus.ENABLED)
-                        .exceptionallyCompose(error ->
-                                S3Errors.classify("", S3Errors.unwrap(error)).isTransient()
-                                        ? failedFuture(error)
-                                        : CompletableFuture.completedFuture(lastPutMadeVersion)));
+    public CompletableFuture<Boolean> isVersioned(String unusedKey) {
+        S3Versioning versioning = new S3Versioning(new AtEndpoint(steering.choose()), config.name());
+        return versioning
+                .ask()
+                .thenCompose(said -> said.isEmpty() && lastPutNamedVersion
+                        ? versioning.probe(root + unusedKey)
+                        : CompletableFuture.completedFuture(said.orElse(false)));
     }
 
     @Override
     public CompletableFuture<Done> delete(List<String> keys) {
-        return deleteAt(steering.choose(), keys);
-    }
-
-    private CompletableFuture<Done> deleteAt(int endpoint, List<String> keys) {
-        if (keys.isEmpty()) {
-            return Done.now();
-        }
-        List<ObjectIdentifier> objects = keys.stream()
-                .map(key -> ObjectIdentifier.builder().key(root + key).build())
-                .toList();
-        return call(
-                general,
-                endpoint,
-                s3 -> s3.deleteObjects(request -> request.bucket(config.name())
-                                .delete(delete -> delete.objects(objects).quiet(true)))
-                        .thenApply(result -> {
-                            if (!result.errors().isEmpty()) {
-                                S3Error first = result.errors().getFirst();
-                                throw new Failure(
-                                        "AccessDenied".equals(first.code())
-                                                ? Failure.Kind.DENIED
-                                                : Failure.Kind.UNKNOWN,
-                                        "the store kept " + first.key() + ": " + first.code());
-                            }
-                            return Done.DONE;
-                        }));
+        return new AtEndpoint(steering.choose()).delete(keys);
     }
 
     @Override
@@ -380,7 +361,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         }
     }
 
-    private final class AtEndpoint implements Bucket {
+    private final class AtEndpoint implements Bucket, S3Calls {
         private final int endpoint;
 
         AtEndpoint(int endpoint) {
@@ -394,7 +375,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
         @Override
         public CompletableFuture<Optional<byte[]>> get(String key) {
-            return fetch(endpoint, key, null);
+            return fetch(endpoint, key, null, new WholeBody());
         }
 
         @Override
@@ -409,7 +390,13 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
         @Override
         public CompletableFuture<Done> delete(List<String> keys) {
-            return deleteAt(endpoint, keys);
+            return new S3Deletes(this, config.name())
+                    .delete(keys.stream().map(root::concat).toList());
+        }
+
+        @Override
+        public <T> CompletableFuture<T> call(Function<S3AsyncClient, CompletableFuture<T>> request) {
+            return S3Bucket.this.call(general, endpoint, request);
         }
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.TrustManagerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -28,6 +29,7 @@ import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 import software.amazon.awssdk.http.auth.spi.signer.SignRequest;
 import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
 import software.amazon.awssdk.http.nio.netty.NettyNioAsyncHttpClient;
+import software.amazon.awssdk.http.nio.netty.ProxyConfiguration;
 import software.amazon.awssdk.http.nio.netty.SdkEventLoopGroup;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.identity.spi.IdentityProvider;
@@ -43,12 +45,21 @@ final class S3Clients implements AutoCloseable {
             .threadFactory(new DefaultThreadFactory("s3-io", true))
             .build();
     private final SdkAsyncHttpClient http;
-    private final List<S3AsyncClient> clients;
+    private final AwsCredentialsProvider credentials;
+    private final List<AddressStyle> clients;
 
-    S3Clients(BucketConfig config, int maxConnections, Duration timeout) {
+    S3Clients(BucketConfig config, String root, int maxConnections, Duration timeout) {
+        BucketConfig.Keys keys = config.keys();
+        credentials = keys == null
+                ? new BackgroundCredentials(DefaultCredentialsProvider.builder().build(), Duration.ofSeconds(1))
+                : StaticCredentialsProvider.create(AwsBasicCredentials.create(keys.accessKey(), keys.secretKey()));
         TrustManagerFactory trust = config.trust();
         http = NettyNioAsyncHttpClient.builder()
                 .tlsTrustManagersProvider(trust == null ? null : trust::getTrustManagers)
+                .proxyConfiguration(ProxyConfiguration.builder()
+                        .useEnvironmentVariableValues(!config.isInternal())
+                        .useSystemPropertyValues(!config.isInternal())
+                        .build())
                 .eventLoopGroup(io)
                 .maxConcurrency(maxConnections)
                 .connectionTimeout(Duration.ofSeconds(2))
@@ -56,28 +67,31 @@ final class S3Clients implements AutoCloseable {
                 .writeTimeout(Duration.ZERO)
                 .build();
         clients = config.endpoints().stream()
-                .map(endpoint -> build(config, endpoint, timeout))
+                .map(endpoint -> new AddressStyle(
+                        build(config, endpoint, true, timeout),
+                        AddressStyle.isDomain(endpoint) && !config.isInternal()
+                                ? build(config, endpoint, false, timeout)
+                                : null,
+                        config.name(),
+                        root))
                 .toList();
     }
 
-    S3AsyncClient get(int endpoint) {
+    AddressStyle get(int endpoint) {
         return clients.get(endpoint);
     }
 
-    private S3AsyncClient build(BucketConfig config, URI endpoint, Duration timeout) {
-        BucketConfig.Keys keys = config.keys();
+    private S3AsyncClient build(BucketConfig config, URI endpoint, boolean pathStyle, Duration timeout) {
         return S3AsyncClient.builder()
                 .httpClient(http)
                 .endpointOverride(endpoint)
                 .region(Region.of(config.region()))
                 .defaultsMode(
                         DefaultsMode.STANDARD) // Were the environment to choose "auto", it would probe the network.
-                .credentialsProvider(
-                        keys == null
-                                ? DefaultCredentialsProvider.builder().build()
-                                : StaticCredentialsProvider.create(
-                                        AwsBasicCredentials.create(keys.accessKey(), keys.secretKey())))
-                .forcePathStyle(true)
+                .credentialsProvider(credentials)
+                .dualstackEnabled(false) // A profile may ask for these two, which the SDK refuses beside an endpoint.
+                .fipsEnabled(false)
+                .forcePathStyle(pathStyle)
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -106,7 +120,7 @@ final class S3Clients implements AutoCloseable {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The threads are daemons, so nothing waits for their end.
     public void close() {
-        clients.forEach(S3AsyncClient::close);
+        clients.forEach(AddressStyle::close); // Each closes the credentials too.
         http.close();
         io.eventLoopGroup().shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }

@@ -2,7 +2,10 @@ package dev.shardlog.bucket;
 
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Failure.Kind;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Says what an error of the SDK lets a caller conclude. */
@@ -16,6 +19,35 @@ final class S3Errors {
     /** Only this code means "absent". A bare 404 may come from a proxy, or stand for a missing bucket. */
     static boolean isAbsentKey(Throwable error) {
         return error instanceof S3Exception refusal && code(refusal).equals("NoSuchKey");
+    }
+
+    /** Whether a key is absent because a new version says that it is deleted. */
+    static boolean isDeleteMarker(Throwable error) {
+        if (!(error instanceof S3Exception refusal) || !isAbsentKey(error)) {
+            return false;
+        }
+        SdkHttpResponse http = refusal.awsErrorDetails().sdkHttpResponse();
+        return http.firstMatchingHeader("x-amz-delete-marker").orElse("").equals("true")
+                && S3Versioning.namesVersion(
+                        http.firstMatchingHeader("x-amz-version-id").orElse("unnamed"));
+    }
+
+    /** Whether the same request would be refused again. */
+    static boolean isFinal(Throwable error) {
+        return !classify("", error).isTransient();
+    }
+
+    /** Whether the store is there, lets the caller in and is not busy, so that a request of another form may do better. */
+    static boolean blamesRequest(Throwable error) {
+        return error instanceof S3Exception refusal
+                && (refusal.statusCode() == 500 || classify("", error).kind() == Kind.INVALID);
+    }
+
+    /** Gives {@code value} in place of an error of the SDK that is {@code expected}. */
+    static <T> CompletableFuture<T> orElse(CompletableFuture<T> call, Predicate<Throwable> expected, T value) {
+        return call.exceptionallyCompose(error -> expected.test(unwrap(error))
+                ? CompletableFuture.completedFuture(value)
+                : CompletableFuture.failedFuture(error));
     }
 
     /** Whether another endpoint may do better. Throttling and internal errors belong to the whole store. */

@@ -30,6 +30,13 @@ final class WholeBody implements AsyncResponseTransformer<GetObjectResponse, byt
     private final CompletableFuture<Done> stalled = new CompletableFuture<>();
     private Loop.@Nullable Timer watch;
     private long announced = -1;
+    private volatile @Nullable String contentRange;
+
+    /** The part of the object that the store says it has sent, or null for the whole. */
+    @Nullable
+    String contentRange() {
+        return contentRange;
+    }
 
     /**
      * Gives the get up when a whole period has brought less than its share of the narrowest link. It belongs to the loop, as
@@ -69,6 +76,7 @@ final class WholeBody implements AsyncResponseTransformer<GetObjectResponse, byt
 
     @Override
     public void onResponse(GetObjectResponse response) {
+        contentRange = response.contentRange();
         Long length = response.contentLength();
         announced = length == null ? -1 : length;
         body = new byte[Math.clamp(announced, 0, S3Bucket.MAX_OBJECT_BYTES)];

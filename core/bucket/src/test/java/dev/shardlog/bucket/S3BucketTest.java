@@ -2,6 +2,7 @@ package dev.shardlog.bucket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -22,10 +23,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The client against a server that gives whatever answers a test sets. */
 class S3BucketTest {
@@ -40,6 +45,7 @@ class S3BucketTest {
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final EventLoop loop = new EventLoop("client", Throwable::printStackTrace);
     private final List<Asked> asked = new CopyOnWriteArrayList<>();
+    private final BucketConfig config;
     private final S3Bucket bucket;
     private volatile Function<Asked, Answer> answers = request -> new Answer(500, Map.of(), ERROR);
 
@@ -47,7 +53,7 @@ class S3BucketTest {
         server.createContext("/", this::serve);
         server.start();
         URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-        BucketConfig config = new BucketConfig(List.of(endpoint), "us-east-1", "logs", new BucketConfig.Keys("a", "b"));
+        config = new BucketConfig(List.of(endpoint), "us-east-1", "logs", new BucketConfig.Keys("a", "b"));
         bucket = new S3Bucket(loop, config, "c", Duration.ofSeconds(60));
     }
 
@@ -146,17 +152,124 @@ class S3BucketTest {
         assertUnknown(any -> bucket.listAll("", ""));
     }
 
+    private static Answer refusal(int status, String code) {
+        return new Answer(status, Map.of(), "<Error><Code>" + code + "</Code></Error>");
+    }
+
+    private static Answer lastPage(String... keys) {
+        return new Answer(
+                200,
+                Map.of(),
+                Stream.of(keys)
+                        .map(key -> "<Contents><Key>" + key + "</Key></Contents>")
+                        .collect(joining(
+                                "", "<ListBucketResult><IsTruncated>false</IsTruncated>", "</ListBucketResult>")));
+    }
+
     @Test
-    void versioningIsAskedForOrElseSeenInAPut() {
+    void aWholeListingHasTheKeysAskedForOnceEachAndInOrder() {
+        answers = request -> lastPage("c/a/3", "c/b/1", "c/a/1", "x", "c/a/2", "c/a/3", "d/a/4");
+        assertThat(await(any -> bucket.listAll("a/", "a/1")).stream().map(Bucket.Item::key))
+                .containsExactly("a/2", "a/3");
+    }
+
+    @Test
+    void aStoreThatRefusesToStartAfterAKeyIsListedFromTheStart() {
+        answers =
+                request -> request.query().contains("start-after") ? refusal(501, "NotImplemented") : lastPage("c/a/1");
+        assertThat(await(any -> bucket.list("a/", "a/0")).items()).hasSize(1);
+    }
+
+    @Test
+    void aKeyIsNotListedWhileItsFolderLacksIt() {
+        answers = request -> request.query().contains("prefix=c/a/1") ? lastPage("c/a/1") : lastPage();
+        assertThat(this.<Boolean>await(any -> bucket.isListed("a/1"))).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, bytes 2-4/9, cde, true",
+        "2, bytes 2-3/4, cd, true",
+        "0, , ab, true",
+        "2, , ab, false",
+        "0, , abcdef, false",
+        "2, bytes 0-2/9, abc, false",
+        "2, bytes 2-3/9, cd, false"
+    })
+    void onlyTheRangeAskedForIsTaken(int offset, @Nullable String range, String body, boolean right) {
+        answer(range == null ? Map.of() : Map.of("Content-Range", range), body);
+        assertThat(catchThrowableOfType(Failure.class, () -> await(any -> bucket.get("a", offset, 3))) == null)
+                .isEqualTo(right);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, InternalError", "501, NotImplemented", "404, NoSuchKey", "200, NoSuchKey"})
+    void theKeysOfAFailedBatchAreDeletedOneByOne(int status, String code) {
+        Answer toBatch = status == 200
+                ? new Answer(
+                        200, Map.of(), "<DeleteResult>" + refusal(status, code).body() + "</DeleteResult>")
+                : refusal(status, code);
+        AtomicInteger deletes = new AtomicInteger();
+        answers = request -> !request.method().equals("DELETE")
+                ? toBatch
+                : deletes.incrementAndGet() == 1 ? refusal(404, "NoSuchKey") : new Answer(204, Map.of(), "");
+        await(any -> bucket.delete(List.of("absent", "present")));
+        assertThat(deletes).hasValue(2);
+    }
+
+    @Test
+    void aLifecycleRuleIsKnownUntilAPutInItsFolderShowsNone() {
+        answer(Map.of("ETag", "\"1\"", "x-amz-expiration", "rule-id=old-logs"), "");
+        await(any -> bucket.put("log/1", new byte[1]));
+        answer(TAGGED, "");
+        await(any -> bucket.put("trials/1", new byte[1]));
+        assertThat(bucket.expiry()).contains("rule-id=old-logs");
+        await(any -> bucket.put("log/2", new byte[1]));
+        assertThat(bucket.expiry()).isEmpty();
+    }
+
+    /** The SDK reads these as it does the environment and the profile. */
+    @ParameterizedTest
+    @CsvSource({"aws.useDualstackEndpoint, true", "aws.useFipsEndpoint, true", "http.proxyHost, 127.0.0.1"})
+    void settingsThatAreMeantForOtherStoresDoNotApplyToALocalOne(String property, String value) throws IOException {
+        answer(TAGGED, "");
+        await(any -> bucket.put("a", new byte[1]));
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        proxy.start();
+        System.setProperty("http.proxyPort", Integer.toString(proxy.getAddress().getPort()));
+        System.setProperty(property, value);
+        try (S3Bucket local = new S3Bucket(loop, config, "c", Duration.ofSeconds(60))) {
+            await(any -> local.put("b", "arrived".getBytes(UTF_8)));
+            assertThat(asked).extracting(Asked::body).contains("arrived");
+        } finally {
+            Stream.of(property, "http.proxyPort").forEach(System::clearProperty);
+            proxy.stop(0);
+        }
+    }
+
+    @Test
+    void versioningIsAskedFor() {
         for (String status : List.of("Enabled", "Suspended")) {
             answer(Map.of(), "<VersioningConfiguration><Status>" + status + "</Status></VersioningConfiguration>");
-            assertThat(await(Bucket::isVersioned)).isEqualTo(status.equals("Enabled"));
+            assertThat(this.<Boolean>await(any -> bucket.isVersioned("b"))).isEqualTo(status.equals("Enabled"));
         }
-        for (String version : List.of("v1", "null")) {
-            answer(Map.of("ETag", "\"1\"", "x-amz-version-id", version), "");
-            await(any -> bucket.put("a", new byte[1]));
-            answers = request -> new Answer(403, Map.of(), "<Error><Code>AccessDenied</Code></Error>");
-            assertThat(await(Bucket::isVersioned)).isEqualTo(version.equals("v1"));
-        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"v1, version, true", "v1, marker, true", "v1, nothing, false", "null, marker, false"})
+    void aBucketThatDoesNotSayIsVersionedOnlyIfADeleteLeavesSomething(String id, String left, boolean versioned) {
+        Answer absent = refusal(404, "NoSuchKey");
+        answers = request -> switch (request.method()) {
+            case "PUT" -> new Answer(200, Map.of("ETag", "\"1\"", "x-amz-version-id", id), "");
+            case "POST" -> new Answer(200, Map.of(), "<DeleteResult/>");
+            case String _
+            when request.query().contains("versionId") && left.equals("version") -> new Answer(200, Map.of(), "x");
+            case String _ when request.query().contains("version") -> refusal(403, "AccessDenied");
+            case String _
+            when left.equals("marker") -> new Answer(404, Map.of("x-amz-delete-marker", "true"), absent.body());
+            default -> absent;
+        };
+        await(any -> bucket.put("a", new byte[1]));
+        assertThat(this.<Boolean>await(any -> bucket.isVersioned("b"))).isEqualTo(versioned);
     }
 }

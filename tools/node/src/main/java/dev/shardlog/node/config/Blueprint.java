@@ -5,6 +5,7 @@ import static dev.shardlog.node.config.ClusterOptions.OBJECTS;
 import static dev.shardlog.node.config.YamlFiles.check;
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
@@ -166,7 +167,7 @@ public final class Blueprint {
                         .map(seat -> NodeConfig.url(options.tls(), seat.site().host(), requireNonNull(seat.httpPort())))
                         .toList(),
                 "us-east-1",
-                "shardlog",
+                BucketConfig.BUNDLED,
                 options.tls() ? TlsFiles.ISSUED.ca() : null);
     }
 

@@ -41,7 +41,7 @@ public record Secrets(
         return new Secrets(
                 random(RANDOM_BYTES),
                 random(RANDOM_BYTES),
-                outside == null ? new BucketConfig.Keys("shardlog", random(RANDOM_BYTES)) : outside.keys());
+                outside == null ? new BucketConfig.Keys(BucketConfig.BUNDLED, random(RANDOM_BYTES)) : outside.keys());
     }
 
     static String random(int bytes) {
