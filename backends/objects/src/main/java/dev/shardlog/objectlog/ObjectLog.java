@@ -100,7 +100,10 @@ public final class ObjectLog {
         presence.report(Condition.READY);
         loop.every(TICK, () -> {
             intake().tidy();
-            List<String> problems = bucket.isRefused() ? List.of() : losses.problems();
+            List<String> problems = bucket.isRefused()
+                    ? List.of()
+                    : Stream.concat(losses.problems().stream(), cleaner.problems().stream())
+                            .toList();
             presence.report(new Condition(
                     intake().isStalled() ? STALLED : "", Map.of(BACKLOG_FIGURE, cleaner.backlogBytes()), problems));
         });

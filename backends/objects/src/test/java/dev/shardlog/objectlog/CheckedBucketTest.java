@@ -50,6 +50,8 @@ class CheckedBucketTest {
         IGNORES_DELETES,
         IGNORES_RANGES,
         CACHES_ABSENCE,
+        FORBIDS_A_SECOND_PUT,
+        EXPIRES,
         VERSIONED
     }
 
@@ -369,6 +371,8 @@ class CheckedBucketTest {
         "IGNORES_DELETES, still finds an object that was deleted",
         "IGNORES_RANGES, does not return the range",
         "CACHES_ABSENCE, does not return what was just put",
+        "FORBIDS_A_SECOND_PUT, cannot put a key again",
+        "EXPIRES, a lifecycle rule will delete",
         "VERSIONED, is versioned"
     })
     void aFlawThatComesLaterIsReportedUntilItIsMended(Flaw later, String words) {
@@ -397,6 +401,7 @@ class CheckedBucketTest {
     private final class Flawed implements Bucket {
         private final List<Bucket> stores;
         private final BitSet barred = new BitSet();
+        private final Set<String> putKeys = new HashSet<>();
         private final Set<String> askedFor = new HashSet<>();
 
         private int turn;
@@ -422,7 +427,14 @@ class CheckedBucketTest {
 
         @Override
         public CompletableFuture<Done> put(String key, byte[] contents) {
-            return store().put(key, contents);
+            return !putKeys.add(key) && flaw == Flaw.FORBIDS_A_SECOND_PUT
+                    ? failedFuture(new Failure(Failure.Kind.DENIED, "denied"))
+                    : store().put(key, contents);
+        }
+
+        @Override
+        public Optional<String> expiry() {
+            return flaw == Flaw.EXPIRES ? Optional.of("rule-id=old-logs") : Optional.empty();
         }
 
         @Override

@@ -37,6 +37,32 @@ class CleanupTest {
                 .isLessThan(1500);
     }
 
+    @ParameterizedTest
+    @CsvSource({"DELETE, log/shared/", "DELETE, log/packs/", "LIST, log/shared/", "LIST, log/packs/"})
+    void cleanupThatKeepsFailingIsReportedUntilItWorks(Verb verb, String prefix) {
+        scene.write(20, 1000, List.of(laggard));
+        scene.end(laggard);
+        scene.until("compaction", () -> scene.shared().isEmpty());
+        scene.write(2, neighbour);
+        SimBucket.Rule refusal =
+                scene.bucket.refuse(call -> call.verb() == verb && call.key().startsWith(prefix));
+        scene.registry.trim(laggard.segment());
+        scene.registry.trim(neighbour.segment());
+        scene.pass(10_000);
+        assertThat(scene.registry.condition("log-0").problems()).isEmpty();
+        scene.pass(30_000);
+        assertThat(scene.registry.condition("log-0").problems())
+                .singleElement()
+                .asString()
+                .startsWith("cleanup cannot");
+
+        refusal.lift();
+        scene.until(
+                "cleanup",
+                () -> scene.isClean()
+                        && scene.registry.condition("log-0").problems().isEmpty());
+    }
+
     @Test
     @Tag("trap-25")
     void aLaggardPinsOnlyItsOwnData() {

@@ -114,7 +114,8 @@ class HealthTest {
             cluster.metadataDown = true;
             cluster.metadataWaits.put(new Address("metadata-2", 1), "waiting for metadata-3");
         });
-        assertHealth(Color.YELLOW, "metadata store does not answer", "waiting for metadata-3");
+        assertHealth(Color.RED, "no search is answered", "metadata store does not answer", "waiting for metadata-3");
+        assertThat(served.api.status().join().unwritable()).isEmpty();
         served.change(cluster -> cluster.silent.add("writer-1"));
         Status status = served.api.status().join();
         assertThat(status.confirmed()).isFalse();

@@ -47,6 +47,7 @@ final class HostedPartition {
     private final Replica.Workers workers;
     private final Snapshots snapshots;
     private final SnapshotScrubber scrubber;
+    private final RefreshWatch refreshes;
 
     private @Nullable Replica replica;
     private @Nullable SegmentScrubber segments;
@@ -72,6 +73,7 @@ final class HostedPartition {
                 around.loop().worker("index-" + partition.id()),
                 SegmentJobs.Workers.of(around.loop(), partition.id()));
         this.snapshots = new Snapshots(around, partition);
+        this.refreshes = new RefreshWatch(around.loop(), partition);
         this.scrubber = new SnapshotScrubber(around, partition);
     }
 
@@ -178,6 +180,7 @@ final class HostedPartition {
             compareOnceSaved(replica);
         }
         if (replica != null) {
+            refreshes.update(around.metadata().state(), replica.searchable());
             snapshots.tick(replica);
             noteProgress(replica);
         }
@@ -215,6 +218,9 @@ final class HostedPartition {
     /** What keeps health from green, although the replica may be serving. */
     List<String> problems() {
         List<String> problems = new ArrayList<>(snapshots.problems());
+        if (replica != null && refreshes.isOverdue()) {
+            problems.add("searches of partition " + partition.id() + " wait until it has caught up with a refresh");
+        }
         if (diskTrouble != null) {
             problems.add("cannot store partition " + partition.id() + ": " + diskTrouble);
         }
@@ -242,7 +248,7 @@ final class HostedPartition {
 
     /** Like {@link #replica}, for a search. */
     Replica searchable(boolean evenIfLagging) {
-        if (!answersSearches() || (replica().lag().isLagging() && !evenIfLagging)) {
+        if (!takesSearches() || (replica().lag().isLagging() && !evenIfLagging)) {
             throw Failure.retryable(around.name() + " is " + waitingFor());
         }
         return replica();
@@ -250,6 +256,10 @@ final class HostedPartition {
 
     /** Whether it does, at least when no other replica can. */
     boolean answersSearches() {
+        return takesSearches() && !refreshes.isOverdue();
+    }
+
+    private boolean takesSearches() {
         return replica != null
                 && replica.lag().hasCaughtUp()
                 && !replica.lag().hasSlept()

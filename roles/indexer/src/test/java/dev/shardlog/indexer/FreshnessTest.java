@@ -82,6 +82,20 @@ class FreshnessTest {
     }
 
     @Test
+    void replicasThatCannotReachARefreshDoNotCountAsServing() {
+        rig.cutFromLog.addAll(List.of("indexer-1", "indexer-2"));
+        rig.append(Write.upsert("other", "b", "{}"));
+        long[] tails = rig.log.stream().mapToLong(List::size).toArray();
+        rig.commit(Command.Put.replacing(rig.state, "refreshed", Wire.encode(tails)));
+        rig.world.runFor(Duration.ofSeconds(7));
+        assertThat(rig.conditions.get("indexer-1").figures()).containsEntry("serving", 0L);
+
+        rig.cutFromLog.clear();
+        rig.awaitReady();
+        assertThat(rig.conditions.get("indexer-1").figures()).containsEntry("serving", 1L);
+    }
+
+    @Test
     void aSearchSentByAnOutdatedStateIsSentAgain() {
         rig.cutFromLog.addAll(List.of("indexer-1", "indexer-2"));
         rig.append(Write.upsert("shop", "b", "{\"n\":2}"));

@@ -9,6 +9,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -109,11 +110,27 @@ class RecoveryTest {
     @MethodSource("harms")
     void aPeerReplacesABadSnapshot(Consumer<Rig> harm) {
         Rig rig = filled(2);
+        List<Integer> sound =
+                rig.bucket.objects().values().stream().map(Arrays::hashCode).toList();
         harm.accept(rig);
+        boolean intact = rig.bucket.objects().values().stream()
+                .map(Arrays::hashCode)
+                .toList()
+                .equals(sound);
         rig.restart("indexer-2", new MemoryFolders());
-        awaitProblem(rig, FIRST, "snapshot of partition 0 is damaged");
+        awaitProblem(rig, FIRST, "snapshot of partition 0 " + (intact ? "could not be read" : "is damaged"));
         assertMended(rig);
         assertSnapshotAloneSuffices(rig);
+    }
+
+    @Test
+    void oldSnapshotsThatCannotBeDeletedAreReported() {
+        Rig rig = filled(1);
+        SimBucket.Rule refusal = rig.bucket.refuse(call -> call.verb() == SimBucket.Verb.DELETE);
+        add(rig, 1);
+        awaitProblem(rig, FIRST, "cleanup cannot delete old snapshots");
+        refusal.lift();
+        assertMended(rig);
     }
 
     @ParameterizedTest

@@ -8,9 +8,11 @@ import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.runtime.Failure;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -46,8 +48,15 @@ abstract class BucketContract {
         client.close();
     }
 
+    /** As the store gives them. {@link Bucket#listAll} would sort them. */
     private List<String> keys(String prefix, String after) {
-        return client.await(bucket -> bucket.listAll(prefix, after)).stream()
+        return Stream.iterate(
+                        client.await(bucket -> bucket.page(prefix, after, null)),
+                        Objects::nonNull,
+                        page -> page.truncated()
+                                ? client.await(bucket -> bucket.page(prefix, after, page.token()))
+                                : null)
+                .flatMap(page -> page.items().stream())
                 .map(Bucket.Item::key)
                 .toList();
     }

@@ -11,6 +11,7 @@ import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One simulated object store. Its gets are linearizable. It can be slow, refuse, lose replies, act long after a timeout,
- * list late, send empty pages, and damage or lose objects.
+ * list late or out of order, send empty pages, and damage or lose objects.
  */
 public final class SimBucket {
     /** How long a caller waits for an answer. For a large put, the S3 client's {@link PutPatience} adds to it. */
@@ -93,6 +94,7 @@ public final class SimBucket {
     private double chaos;
     private int pageSize = 1000;
     private double emptyPages;
+    private @Nullable Comparator<String> listingOrder;
     private Duration leastListingLag = Duration.ZERO;
     private Duration mostListingLag = Duration.ZERO;
 
@@ -160,6 +162,11 @@ public final class SimBucket {
 
     public void setPageSize(int keys) {
         pageSize = keys;
+    }
+
+    /** Makes listings follow this order, also where they start after a key. */
+    public void setListingOrder(Comparator<String> order) {
+        listingOrder = order;
     }
 
     /** Sets the chance that a page of a listing has no keys, only a token. At 1, every first page is so. */
@@ -257,6 +264,17 @@ public final class SimBucket {
 
     /** The first keys that a listing shows now. */
     private List<String> listed(String prefix, String after, int limit) {
+        Comparator<String> order = listingOrder;
+        return order == null
+                ? listedInKeyOrder(prefix, after, limit)
+                : listedInKeyOrder(prefix, "", Integer.MAX_VALUE).stream()
+                        .filter(key -> after.compareTo(prefix) <= 0 || order.compare(key, after) > 0)
+                        .sorted(order)
+                        .limit(limit)
+                        .toList();
+    }
+
+    private List<String> listedInKeyOrder(String prefix, String after, int limit) {
         listedUntilNs.values().removeIf(untilNs -> untilNs <= world.nowNs());
         long knownUpToNs = happens(laggingSite) ? world.nowNs() - siteLag.toNanos() : Long.MAX_VALUE;
         boolean fromStart = after.compareTo(prefix) < 0;

@@ -16,6 +16,7 @@ import dev.shardlog.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds packed blocks. The store's own key order is the index: one listing names the pack, and one read gets its table.
+ * Finds packed blocks. Keys are the index. In a store that lists in order, one page names the pack, and one read gets its
+ * table. Only a listing of all the shard's packs shows that there is none.
  */
 public final class PackFinder {
     private record Kept(Keys.Pack pack, Map<SegmentId, Extents> table) {}
@@ -52,7 +54,7 @@ public final class PackFinder {
                 return completedFuture(range);
             }
         }
-        return search(read, Keys.packsUpTo(read.segment(), read.offset()));
+        return search(read);
     }
 
     /** The run that covers the read's offset, in every pack whose table can be had. */
@@ -86,21 +88,29 @@ public final class PackFinder {
         tables.remove(shard);
     }
 
+    private CompletableFuture<Optional<Extent>> search(ServiceMessages.ReadUploads read) {
+        String folder = Keys.packs(read.segment().shard());
+        String after = Keys.packsUpTo(read.segment(), read.offset());
+        return store.list(folder, after)
+                .thenCompose(page ->
+                        firstCovering(read, candidates(page.items(), read).iterator()))
+                .thenCompose(range -> range.isPresent()
+                        ? completedFuture(range)
+                        : store.listAll(folder, after)
+                                .thenCompose(items -> firstCovering(
+                                        read, candidates(items, read).iterator())));
+    }
+
     /** Packs overlap only after a crash or a race, so the first key is nearly always the one. */
-    private CompletableFuture<Optional<Extent>> search(ServiceMessages.ReadUploads read, String startAfter) {
-        return store.list(Keys.packs(read.segment().shard()), startAfter).thenCompose(page -> {
-            Optional<String> candidate = candidates(page.items(), read).findFirst();
-            if (candidate.isEmpty()) {
-                return page.truncated()
-                        ? search(read, page.items().getLast().key())
-                        : completedFuture(Optional.empty());
-            }
-            String key = candidate.get();
-            return Table.fetch(store, key, 0).thenCompose(table -> {
-                Optional<Extent> range =
-                        table.flatMap(found -> range(keep(read.segment().shard(), key, found), read));
-                return range.isPresent() ? completedFuture(range) : search(read, key);
-            });
+    private CompletableFuture<Optional<Extent>> firstCovering(ServiceMessages.ReadUploads read, Iterator<String> keys) {
+        if (!keys.hasNext()) {
+            return completedFuture(Optional.empty());
+        }
+        String key = keys.next();
+        return Table.fetch(store, key, 0).thenCompose(table -> {
+            Optional<Extent> range =
+                    table.flatMap(found -> range(keep(read.segment().shard(), key, found), read));
+            return range.isPresent() ? completedFuture(range) : firstCovering(read, keys);
         });
     }
 

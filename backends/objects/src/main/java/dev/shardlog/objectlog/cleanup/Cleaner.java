@@ -2,6 +2,8 @@ package dev.shardlog.objectlog.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.bucket.CleanupFailures;
+import dev.shardlog.bucket.FolderWalk;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.objectlog.catalog.BucketScan;
 import dev.shardlog.objectlog.catalog.BucketScans;
@@ -16,7 +18,9 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -45,6 +49,7 @@ public final class Cleaner {
     private final PackSweeper packs;
     private final Compactor compactor;
     private final BooleanSupplier deferred;
+    private final CleanupFailures failures;
     private @Nullable List<Registry.Server> sweptFor;
     private long sweptAtNs;
     private int sweeps;
@@ -56,6 +61,7 @@ public final class Cleaner {
         this.context = context;
         this.loop = context.loop();
         this.surveys = surveys;
+        this.failures = new CleanupFailures(loop);
         this.recordedAtNs = loop.nowNs();
         this.store = context.queue(4);
         this.packs = new PackSweeper(context);
@@ -63,13 +69,17 @@ public final class Cleaner {
     }
 
     public void start() {
-        repeat(this::deleteGarbage);
-        repeat(this::sweepIfDue);
-        repeat(this::recordSpans);
+        repeat("delete shared objects", this::deleteGarbage);
+        repeat("list shared objects", this::sweepIfDue);
+        repeat("record its watermarks", this::recordSpans);
         for (int round = 0; round < Compactor.ROUNDS_AT_ONCE; round++) {
             loop.schedule(PAUSE, this::compact);
         }
-        repeat(packs::round);
+        repeat("delete packs", packs::round);
+    }
+
+    public List<String> problems() {
+        return failures.problems();
     }
 
     /** The bytes that this service should have packed by now, and has not. */
@@ -81,13 +91,8 @@ public final class Cleaner {
                 .sum();
     }
 
-    private void repeat(Supplier<CompletableFuture<?>> chore) {
-        loop.schedule(
-                PAUSE,
-                () -> loop.when(chore.get(), done -> repeat(chore), failure -> {
-                    LOG.debug("cleanup will try again: {}", failure.getMessage());
-                    repeat(chore);
-                }));
+    private void repeat(String step, Supplier<CompletableFuture<?>> chore) {
+        loop.schedule(PAUSE, () -> loop.after(failures.watch(step, chore.get()), () -> repeat(step, chore)));
     }
 
     private CompletableFuture<?> deleteGarbage() {
@@ -162,38 +167,34 @@ public final class Cleaner {
         if ((changed || ++sweeps % SWEEPS_PER_PACK_SEARCH == 0) && context.looksAfter(NOBODY)) {
             packs.search();
         }
-        return sweepAfter("").thenApply(done -> {
+        return sweep(new FolderWalk(store, Keys.LOG), new HashSet<>()).thenApply(done -> {
             sweptFor = servers;
             sweptAtNs = loop.nowNs();
             return done;
         });
     }
 
-    /** Visits each incarnation's prefix once, skipping the rest of its keys. */
-    private CompletableFuture<Done> sweepAfter(String startAfter) {
-        return store.list(Keys.LOG, startAfter).thenCompose(page -> {
-            List<Long> found = page.items().stream()
-                    .flatMapToLong(item -> Keys.parseIncarnation(item.key()).stream())
-                    .distinct()
-                    .boxed()
-                    .toList();
-            CompletableFuture<List<Done>> surveyed = Futures.all(
-                    found.stream().filter(context::looksAfter).map(this::survey).toList());
-            return surveyed.thenCompose(done -> !page.truncated()
-                    ? Done.now()
-                    : sweepAfter(
-                            found.isEmpty() ? page.items().getLast().key() : Keys.past(Keys.log(found.getLast()))));
-        });
+    /** Visits each incarnation's prefix once. */
+    private CompletableFuture<Done> sweep(FolderWalk walk, Set<Long> visited) {
+        return walk.next()
+                .thenCompose(keys -> Futures.all(keys.stream()
+                        .flatMapToLong(key -> Keys.parseIncarnation(key).stream())
+                        .filter(incarnation -> visited.add(incarnation) && context.looksAfter(incarnation))
+                        .mapToObj(this::survey)
+                        .toList()))
+                .thenCompose(done -> walk.isDone() ? Done.now() : sweep(walk, visited));
     }
 
     /** One incarnation that cannot be listed must not keep the others from being swept. */
     private CompletableFuture<Done> survey(long incarnation) {
-        return surveys.of(incarnation).refresh().exceptionally(error -> {
-            LOG.warn(
-                    "cannot survey {}: {}",
-                    Keys.log(incarnation),
-                    Failure.of(error).getMessage());
-            return Done.DONE;
-        });
+        return failures.watch(
+                        "list " + Keys.log(incarnation), surveys.of(incarnation).refresh())
+                .exceptionally(error -> {
+                    LOG.warn(
+                            "cannot survey {}: {}",
+                            Keys.log(incarnation),
+                            Failure.of(error).getMessage());
+                    return Done.DONE;
+                });
     }
 }

@@ -1,6 +1,7 @@
 package dev.shardlog.objectlog.cleanup;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.FolderWalk;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PackSweeper {
     private static final int LISTINGS_PER_ROUND = 8;
+    private static final int KEYS_PER_DELETE = 1000;
 
     private final Registry registry;
     private final BucketQueue store;
@@ -33,8 +35,8 @@ final class PackSweeper {
     /** By shard, the last segment of the oldest known pack. */
     private final NavigableMap<Integer, SegmentId> watched = new TreeMap<>();
 
-    /** Where the search for other services' packs goes on, while there is one. */
-    private @Nullable String searchAfter;
+    /** The search for other services' packs, once there has been one. */
+    private @Nullable FolderWalk search;
 
     private int nextShard;
 
@@ -49,7 +51,9 @@ final class PackSweeper {
 
     /** Starts looking for the oldest pack of every shard. */
     void search() {
-        searchAfter = searchAfter == null ? "" : searchAfter;
+        if (search == null || search.isDone()) {
+            search = new FolderWalk(store, Keys.PACKS);
+        }
     }
 
     CompletableFuture<Done> round() {
@@ -64,17 +68,11 @@ final class PackSweeper {
     }
 
     private CompletableFuture<Done> searchOn(int listings) {
-        if (searchAfter == null || listings == 0) {
+        if (search == null || search.isDone() || listings == 0) {
             return Done.now();
         }
-        return store.list(Keys.PACKS, searchAfter).thenCompose(page -> {
-            List<Keys.Pack> packs = packs(page);
-            packs.forEach(pack -> watch(pack.last()));
-            searchAfter = !page.truncated()
-                    ? null
-                    : packs.isEmpty()
-                            ? page.items().getLast().key()
-                            : Keys.past(Keys.packs(packs.getLast().last().shard()));
+        return search.next().thenCompose(keys -> {
+            keys.forEach(key -> Keys.parsePack(key).ifPresent(pack -> watch(pack.last())));
             return searchOn(listings - 1);
         });
     }
@@ -82,14 +80,14 @@ final class PackSweeper {
     /** A pack holds only segments that were linked. A drain lets them die in any order, so its whole range decides. */
     private CompletableFuture<Done> sweep(SegmentId oldest) {
         watched.remove(oldest.shard());
-        return store.list(Keys.packs(oldest.shard()), "")
-                .thenCompose(page -> {
+        return store.listAll(Keys.packs(oldest.shard()), "")
+                .thenCompose(items -> {
                     NavigableSet<SegmentId> linked = new TreeSet<>();
                     registry.segments(oldest.shard()).stream()
                             .map(Registry.Linked::id)
                             .forEach(linked::add);
                     List<String> dead = new ArrayList<>();
-                    for (Keys.Pack pack : packs(page)) {
+                    for (Keys.Pack pack : packs(items)) {
                         Stream.of(
                                         List.of(pack.last()),
                                         linked.subSet(pack.first(), true, pack.last(), true)
@@ -100,10 +98,12 @@ final class PackSweeper {
                                 .findFirst()
                                 .ifPresentOrElse(this::watch, () -> dead.add(pack.key()));
                     }
-                    if (page.truncated() && dead.size() == page.items().size()) {
+                    if (dead.size() > KEYS_PER_DELETE) {
                         watch(oldest);
                     }
-                    return dead.isEmpty() ? Done.now() : store.delete(dead);
+                    return dead.isEmpty()
+                            ? Done.now()
+                            : store.delete(dead.stream().limit(KEYS_PER_DELETE).toList());
                 })
                 .whenComplete((done, error) -> {
                     if (error != null) {
@@ -112,8 +112,8 @@ final class PackSweeper {
                 });
     }
 
-    private static List<Keys.Pack> packs(Bucket.Listing page) {
-        return page.items().stream()
+    private static List<Keys.Pack> packs(List<Bucket.Item> items) {
+        return items.stream()
                 .flatMap(item -> Keys.parsePack(item.key()).stream())
                 .toList();
     }

@@ -123,7 +123,10 @@ final class Diagnosis {
                     "this node has no answer from the writer of " + describe(unheard) + "; other nodes may reach it");
         }
         if (!unsearchable.isEmpty()) {
-            reasons.add("no replica answers queries for " + describe(unsearchable));
+            reasons.add(
+                    survey.confirmed()
+                            ? "no replica answers queries for " + describe(unsearchable)
+                            : "no search is answered without the metadata store");
         }
         boolean red = !reasons.isEmpty();
         if (!survey.confirmed() || survey.conditions() == null) {
@@ -202,9 +205,13 @@ final class Diagnosis {
         return member != null && member.up();
     }
 
+    /** Each search asks the metadata store for the refreshes and names that it must reflect. */
     private boolean answersQueries(Shard shard) {
-        return state.layout().isEmpty()
-                || state.layout().replicasOf(shard.number()).stream()
+        if (state.layout().isEmpty()) {
+            return true;
+        }
+        return survey.confirmed()
+                && state.layout().replicasOf(shard.number()).stream()
                         .map(state.members()::get)
                         .anyMatch(replica -> replica != null
                                 && replica.up()

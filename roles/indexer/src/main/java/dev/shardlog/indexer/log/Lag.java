@@ -158,12 +158,12 @@ public final class Lag {
     }
 
     public boolean isLagging() {
-        return !settled || hasSlept() || cutOff || Math.max(lastMillis, millis()) > TOLERATED.toMillis();
+        return !settled || hasSlept() || cutOff || millis() > TOLERATED.toMillis();
     }
 
     /** Whether it is well on the way to lagging, for want of writes that it knows of. */
     public boolean isBehind() {
-        return tails.size() == shards.size() && millis() > TOLERATED.toMillis() / 2;
+        return tails.size() == shards.size() && probeMillis() > TOLERATED.toMillis() / 2;
     }
 
     /** Whether it is lagging, or was well on the way to that when last measured. */
@@ -171,7 +171,12 @@ public final class Lag {
         return isLagging() || isBehind() || lastMillis > TOLERATED.toMillis() / 2;
     }
 
+    /** How long the last probe took, or the present one has taken if that is longer. */
     public long millis() {
+        return Math.max(lastMillis, probeMillis());
+    }
+
+    private long probeMillis() {
         return probing ? TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - probedNs) : 0;
     }
 }

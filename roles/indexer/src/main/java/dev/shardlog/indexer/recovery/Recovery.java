@@ -302,7 +302,7 @@ public final class Recovery {
                         throw failure;
                     }
                     if (failure.kind() == Failure.Kind.GONE) {
-                        snapshot.markDamaged(around, partition, failure.getMessage());
+                        snapshot.markDamaged(around, partition, failure);
                     }
                     miss = new Miss(
                             snapshot.manifest(), last == null ? loop.nowNs() : last.sinceNs(), loop.nowNs(), failure);

@@ -138,7 +138,7 @@ final class Seeding {
         return read.exceptionally(error -> {
             Failure failure = Failure.of(error);
             if (failure.kind() == Failure.Kind.GONE) {
-                parent.snapshot().markDamaged(around, parent.partition(), failure.getMessage());
+                parent.snapshot().markDamaged(around, parent.partition(), failure);
             }
             throw failure;
         });

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
  * @param manifest the key of its {@link SnapshotManifest} in the bucket
  * @param damaged whether a download, an upload or a scrub found an object lost or wrong, so that the next upload must be a whole one.
  *     {@link SnapshotPointers} reads it by name
+ * @param unreadable whether it counts as damaged only because the store failed to serve an object, which may yet be sound
  * @param lineage that of its files; null if an earlier release uploaded it
  * @param documents how many its files hold, for choosing between two lineages
  */
@@ -29,10 +30,12 @@ public record Snapshot(
         String manifest,
         long[] positions,
         boolean damaged,
+        boolean unreadable,
         @Nullable String lineage,
         long documents) {
     public static final String PREFIX = SnapshotPointers.PREFIX;
 
+    private static final String UNREADABLE = "unreadable";
     private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);
 
     /** The key in the metadata. With a slash, it is also the prefix of the partition's objects. */
@@ -52,23 +55,28 @@ public record Snapshot(
     }
 
     /** Has the next upload be a whole one, unless this snapshot is no longer the partition's. */
-    public void markDamaged(IndexerContext around, Partition partition, String why) {
+    public void markDamaged(IndexerContext around, Partition partition, Failure why) {
         ClusterState state = around.metadata().state();
         Snapshot current = of(state, partition);
         if (current != null && !current.damaged && current.manifest.equals(manifest)) {
-            LOG.warn("the snapshot of partition {} is damaged: {}", partition.id(), why);
+            LOG.warn("the snapshot of partition {} must be replaced: {}", partition.id(), why.getMessage());
             around.loop()
-                    .detach(around.metadata().commit(asDamaged().replacing(partition, versionOf(state, partition))));
+                    .detach(around.metadata().commit(asDamaged(why).replacing(partition, versionOf(state, partition))));
         }
     }
 
-    private Snapshot asDamaged() {
-        return new Snapshot(uploader, manifest, positions, true, lineage, documents);
+    private Snapshot asDamaged(Failure why) {
+        return new Snapshot(uploader, manifest, positions, true, why.label().equals(UNREADABLE), lineage, documents);
     }
 
     /** Says that an object is absent or wrong, which is also how a snapshot looks once a newer one has replaced it. */
     public static Failure unusable(String why) {
         return new Failure(Failure.Kind.GONE, why);
+    }
+
+    /** Says that the store answers, but not with this object. Stores say the same when they are busy and when it is damaged. */
+    static Failure unreadable(String why) {
+        return unusable(why).as(UNREADABLE);
     }
 
     /** 0 if there is none yet. */

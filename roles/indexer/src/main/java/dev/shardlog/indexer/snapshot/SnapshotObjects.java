@@ -76,7 +76,7 @@ public final class SnapshotObjects {
                     }
                     return bucket.listAll(key, "")
                             .thenCompose(answering -> get.get().exceptionally(again -> {
-                                throw Snapshot.unusable("the store cannot read " + key + ": "
+                                throw Snapshot.unreadable("the store cannot read " + key + ": "
                                         + Failure.of(again).getMessage());
                             }));
                 })

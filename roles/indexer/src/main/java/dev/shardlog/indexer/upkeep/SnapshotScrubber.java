@@ -82,7 +82,7 @@ public final class SnapshotScrubber {
         return objects.manifestOf(snapshot).exceptionally(error -> {
             Failure failure = Failure.of(error);
             if (failure.kind() == Failure.Kind.GONE) {
-                snapshot.markDamaged(around, partition, failure.getMessage());
+                snapshot.markDamaged(around, partition, failure);
             }
             throw failure;
         });
@@ -112,7 +112,7 @@ public final class SnapshotScrubber {
         }
         return manifestOf(newest).thenCompose(manifest -> {
             if (manifest.files().contains(unread.getFirst())) {
-                newest.markDamaged(around, partition, failure.getMessage());
+                newest.markDamaged(around, partition, failure);
                 return Done.now();
             }
             return check(unread.stream().filter(manifest.files()::contains).toList());

@@ -3,6 +3,7 @@ package dev.shardlog.indexer.upkeep;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.CleanupFailures;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Member;
@@ -62,6 +63,7 @@ public final class Snapshots {
     private final Loop loop;
     private final Partition partition;
     private final SnapshotObjects objects;
+    private final CleanupFailures cleanup;
     private final CheckpointPace pace;
 
     /** The keys of uploads that failed before they were proposed. They could take the room that the next one needs. */
@@ -91,6 +93,7 @@ public final class Snapshots {
         this.around = around;
         this.loop = around.loop();
         this.partition = partition;
+        this.cleanup = new CleanupFailures(around.loop());
         this.objects = new SnapshotObjects(around, partition);
         this.pace = new CheckpointPace(loop);
         this.usefulNs = loop.nowNs() - PAUSE.toNanos();
@@ -142,10 +145,11 @@ public final class Snapshots {
 
     public List<String> problems() {
         Snapshot stored = Snapshot.of(around.metadata().state(), partition);
-        List<String> problems = new ArrayList<>();
+        List<String> problems = new ArrayList<>(cleanup.problems());
         if (stored != null && stored.damaged()) {
             problems.add("the snapshot of partition " + partition.id()
-                    + " is damaged in the bucket, and no replica has replaced it yet");
+                    + (stored.unreadable() ? " could not be read from" : " is damaged in")
+                    + " the bucket, and no replica has replaced it yet");
         }
         if (failedUploads >= FAILED_UPLOADS_TO_REPORT) {
             problems.add("cannot upload a snapshot of partition " + partition.id() + ": " + lastFailure);
@@ -229,7 +233,7 @@ public final class Snapshots {
                 state -> finish(null),
                 failure -> {
                     if (base != null && failure.kind() == Failure.Kind.GONE) {
-                        base.markDamaged(around, partition, failure.getMessage());
+                        base.markDamaged(around, partition, failure);
                     }
                     finish(failure);
                 });
@@ -251,8 +255,8 @@ public final class Snapshots {
     }
 
     private CompletableFuture<ClusterState> publish(Upload upload, IndexStore.Pin pin, String lineage, long replaces) {
-        Snapshot next =
-                new Snapshot(around.name(), upload.manifestKey(), pin.positions(), false, lineage, pin.documents());
+        Snapshot next = new Snapshot(
+                around.name(), upload.manifestKey(), pin.positions(), false, false, lineage, pin.documents());
         lastUploadBytes = upload.totalBytes();
         return upload.run()
                 .whenComplete((stored, error) -> {
@@ -297,10 +301,12 @@ public final class Snapshots {
                 () -> objects.manifestOf(kept)
                         .thenApply(SnapshotManifest::packKeys)
                         .thenCompose(used -> objects.list()
-                                .thenCompose(items -> objects.delete(items.stream()
-                                        .map(Bucket.Item::key)
-                                        .filter(key -> key.compareTo(newer) < 0
-                                                && !used.contains(key)
-                                                && !key.equals(kept.manifest())))))));
+                                .thenCompose(items -> cleanup.watch(
+                                        "delete old snapshots",
+                                        objects.delete(items.stream()
+                                                .map(Bucket.Item::key)
+                                                .filter(key -> key.compareTo(newer) < 0
+                                                        && !used.contains(key)
+                                                        && !key.equals(kept.manifest()))))))));
     }
 }

@@ -140,6 +140,7 @@ class LagTest implements LogSource {
         for (int steps = 0; steps < 300; steps++) {
             step(1);
             assertThat(lag.isLagging()).isTrue();
+            assertThat(lag.millis()).isGreaterThan(5000);
         }
     }
 }
