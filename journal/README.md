@@ -41,6 +41,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The bundled store](object-store-replication.md) | A versioned register for each key, with no leader |
 | [Damage in the bundled store](store-damage.md) | An inventory lists every object, so a missing file is no delete |
 | [Knowing the bucket](bucket-label.md) | A label in the bucket is recorded once in the metadata |
+| [What is assumed of a bucket](bucket-assumptions.md) | Each assumption is dropped, checked in every answer, or tried |
+| [Moving a bucket](bucket-move.md) | The metadata closes it, every incarnation is fenced, and the copy gets a label of its own |
 | [Late listings](late-listings.md) | Recovery asks for unlisted objects, from a watermark on |
 | [Damaged objects](object-damage.md) | Only the segments whose tail one may hide wait |
 

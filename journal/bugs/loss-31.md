@@ -12,5 +12,9 @@
 
 **Cost.** One GET, on each node's next upload after another has renewed the label.
 
-**Not covered.** The node must have heard of the new label. Until a moved node has stored data there is none, and a service that wakes together with its writer may ask the old bucket for its fence before the metadata answers.
-A move therefore still needs every node that uses the bucket to be stopped, as the runbook says.
+**What that left.** The node must have heard of the new label. Until a moved node has stored data there is none, and a service that wakes together with its writer may ask the old bucket for its fence before the metadata answers.
+This came from reading, and was never seen on real processes.
+
+**Second fix.** [`move-bucket`](../bucket-move.md) fences every incarnation in the old bucket before it copies anything. A copy made by other means still needs every node to be stopped.
+
+**Its test.** `BucketMoveTest.aWriterAndItsServiceThatHearNothingOfTheMoveAcknowledgeNothingInTheOldBucket`.

@@ -17,6 +17,10 @@
       <artifactId>shardlog-cluster</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-bucket</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.microraft</groupId>
       <artifactId>microraft</artifactId>
     </dependency>

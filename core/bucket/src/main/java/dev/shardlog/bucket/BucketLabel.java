@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A copy of the bucket has the label too. So with its first data, a run {@linkplain #renew renews} the
  * label, and every copy that was made before that run is a wrong bucket from then on.
  */
-final class BucketLabel {
+public final class BucketLabel {
+    /** Precedes the recorded id while the cluster moves to another bucket. No bucket has such a label. */
+    public static final String MOVING = "moving-";
+
     private static final String PREFIX = "_label/";
     private static final byte[] CONTENTS = {'S', 'L', 'L', 'B', 0, 0, 0, 1};
 
@@ -79,7 +82,7 @@ final class BucketLabel {
                     ? Done.now()
                     : isPresent()
                             .thenCompose(present -> present
-                                    ? bucket.putInReserve(PREFIX + proposal, CONTENTS)
+                                    ? store(bucket, proposal)
                                     : failedFuture(Failure.retryable("it lacks its label")));
         }
         return prepared;
@@ -109,7 +112,18 @@ final class BucketLabel {
         });
     }
 
+    public static CompletableFuture<Boolean> isIn(Bucket bucket, String id) {
+        return exists(bucket, PREFIX + id);
+    }
+
+    public static CompletableFuture<Done> store(Bucket bucket, String id) {
+        return bucket.putInReserve(PREFIX + id, CONTENTS);
+    }
+
     static Failure lacking(String subject, String label) {
+        if (label.startsWith(PREFIX + MOVING)) {
+            return Failure.conflict("'move-bucket' has closed it; if that command has stopped, repeat it");
+        }
         return Failure.conflict(subject + " lacks the cluster's label " + label
                 + ", so it is an old copy or the wrong bucket, or has been emptied");
     }

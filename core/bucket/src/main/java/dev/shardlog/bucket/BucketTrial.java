@@ -39,6 +39,11 @@ final class BucketTrial {
         return "trials/" + node + "/";
     }
 
+    /** Whether a key is a trial's, in the cluster's folder or in that of one of its backends. */
+    static boolean isScratch(String key) {
+        return key.matches("(backends/[^/]+/)?trials/.*");
+    }
+
     /** Fails with the first thing that is wrong. */
     CompletableFuture<Done> run() {
         byte[] contents = new byte[BYTES];

@@ -5,6 +5,7 @@ import dev.shardlog.cli.nodes.AddCommand;
 import dev.shardlog.cli.nodes.CertsCommand;
 import dev.shardlog.cli.nodes.DownCommand;
 import dev.shardlog.cli.nodes.InitCommand;
+import dev.shardlog.cli.nodes.MoveBucketCommand;
 import dev.shardlog.cli.nodes.RunCommand;
 import dev.shardlog.cli.nodes.UpCommand;
 import dev.shardlog.cli.operate.ConsumersCommand;
@@ -66,6 +67,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             AddCommand.class,
             RemoveCommand.class,
             DrainCommand.class,
+            MoveBucketCommand.class,
             DeclareLostCommand.class,
             SetCommand.class,
             TestCommand.class,

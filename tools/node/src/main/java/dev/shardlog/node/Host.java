@@ -14,7 +14,6 @@ import dev.shardlog.gateway.TokenBook;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.loglet.Registry.Liveness;
-import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
@@ -129,10 +128,7 @@ public final class Host {
     public Bucket bucket() {
         if (bucket == null) {
             NodeConfig config = node.config();
-            // Each object log cleans up all that lies under its prefix, so those that share a bucket must not share
-            // one.
-            boolean added = config.role() == Role.OBJECT_LOG && !ClusterOptions.OBJECTS.equals(config.backend());
-            String prefix = config.cluster() + (added ? "/backends/" + config.backend() : "");
+            String prefix = config.bucketFolder(config.role() == Role.OBJECT_LOG ? config.backend() : null);
             S3Bucket s3 = new S3Bucket(loop, node.bucket(), prefix, S3Bucket.TIMEOUT, decorator.route(loop));
             if (config.role() == Role.OBJECT_LOG) {
                 s3.keepWarm(WARM_CONNECTIONS);

@@ -57,7 +57,7 @@ class ArchitectureTest {
             broker      | runtime loglet
             objectlog   | runtime loglet bucket
             objectstore | runtime host bucket
-            metadata    | runtime protocol loglet log cluster
+            metadata    | runtime protocol loglet log cluster bucket
             coordinator | runtime protocol loglet log cluster
             writer      | runtime protocol loglet log cluster reader documents
             indexer     | runtime protocol loglet log cluster reader documents query index bucket

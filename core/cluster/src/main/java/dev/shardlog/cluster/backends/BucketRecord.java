@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What the metadata knows of a bucket: the id on its label, who uses it, and what must be in it. */
 public final class BucketRecord implements Register {
+    /** Starts the key of each label's id in the metadata. */
+    public static final String PREFIX = "buckets/";
+
+    private static final String BACKENDS = PREFIX + "backends/";
+
     private final Metadata metadata;
     private final String key;
     private final Predicate<Member> uses;
@@ -33,13 +38,16 @@ public final class BucketRecord implements Register {
 
     public static BucketRecord ofBackend(Metadata metadata, String backend) {
         return new BucketRecord(
-                metadata,
-                "buckets/backends/" + backend,
-                member -> member.backend().equals(backend));
+                metadata, BACKENDS + backend, member -> member.backend().equals(backend));
     }
 
     public static BucketRecord ofSnapshots(Metadata metadata) {
-        return new BucketRecord(metadata, "buckets/snapshots", member -> member.role() == Role.INDEXER);
+        return new BucketRecord(metadata, PREFIX + "snapshots", member -> member.role() == Role.INDEXER);
+    }
+
+    /** The backend whose label's id has this key, if any. */
+    public static @Nullable String backendOf(String key) {
+        return key.startsWith(BACKENDS) ? key.substring(BACKENDS.length()) : null;
     }
 
     /** The segments of which a backend is known to have stored something. */

@@ -149,6 +149,15 @@ public record NodeConfig(
         return Credentials.node(cluster, known.secret(), known.token()).over(tls == null ? Tls.OFF : tls.load(file));
     }
 
+    /**
+     * The folder of an object log in its bucket, or for null that of the cluster. Each object log cleans up all that lies in
+     * its folder, so those that share a bucket must not share one.
+     */
+    public String bucketFolder(@Nullable String objectLog) {
+        return cluster
+                + (objectLog == null || objectLog.equals(ClusterOptions.OBJECTS) ? "" : "/backends/" + objectLog);
+    }
+
     public Timings timings() {
         return timingScale == null ? Timings.DEFAULT : new Timings(timingScale);
     }

@@ -35,7 +35,7 @@ public record OutsideBucket(
         return place().equals(named) && Objects.equals(keys, namedKeys);
     }
 
-    BucketPlace place() {
+    public BucketPlace place() {
         return new BucketPlace(endpoints, region, name, ca);
     }
 }

@@ -1,0 +1,158 @@
+package dev.shardlog.bucket;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Copies a cluster's objects to another bucket, and reads each back. It deletes none from the source, and can be repeated. */
+public final class BucketCopy {
+    private static final int AT_ONCE = 8;
+    private static final int ATTEMPTS = 8;
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(5);
+    private static final String SCRATCH = "move-bucket";
+
+    private final Loop loop;
+    private final Bucket source;
+    private final Bucket target;
+    private final Set<String> visited = new HashSet<>();
+    private long copiedBytes;
+
+    public BucketCopy(Loop loop, Bucket source, Bucket target) {
+        this.loop = loop;
+        this.source = source;
+        this.target = target;
+    }
+
+    public long copiedBytes() {
+        return copiedBytes;
+    }
+
+    /** Fails unless the target passes the trial that nodes make. */
+    public CompletableFuture<Done> tryTarget() {
+        return new BucketTrial(loop, target, SCRATCH).run().exceptionally(error -> {
+            throw Failure.invalid(
+                    "the new bucket is unfit: " + Failure.of(error).getMessage());
+        });
+    }
+
+    /** Whether the two are one bucket, under whatever names. */
+    public CompletableFuture<Boolean> isOneBucket() {
+        return withMarker(source, key -> retry(() -> target.get(key)).thenApply(Optional::isPresent));
+    }
+
+    /**
+     * Copies what the source lists, until it lists nothing new. A node that still cleans up there lists an object's
+     * replacement before it deletes the object, so no block slips between two passes.
+     *
+     * @param isStillWritten keys that may keep coming, and so are no reason for another pass
+     */
+    public CompletableFuture<Done> copyListed(Predicate<String> isStillWritten) {
+        return awaitListings(source)
+                .thenCompose(done -> pass(isStillWritten))
+                .thenCompose(done -> awaitListings(target));
+    }
+
+    private CompletableFuture<Done> pass(Predicate<String> isStillWritten) {
+        return retry(() -> source.listAll("", "")).thenCompose(items -> {
+            List<String> keys = items.stream()
+                    .map(Bucket.Item::key)
+                    .filter(key -> !visited.contains(key) && !BucketTrial.isScratch(key))
+                    .toList();
+            return copyAll(keys)
+                    .thenCompose(done -> keys.stream().allMatch(isStillWritten) ? Done.now() : pass(isStillWritten));
+        });
+    }
+
+    /** Copies those of these objects that still exist. */
+    public CompletableFuture<List<Done>> copyAll(List<String> keys) {
+        visited.addAll(keys);
+        Queue<String> left = new ArrayDeque<>(keys);
+        List<CompletableFuture<Done>> workers =
+                Stream.generate(CompletableFuture<Done>::new).limit(AT_ONCE).toList();
+        workers.forEach(finished -> drain(left, finished));
+        return Futures.all(workers);
+    }
+
+    private void drain(Queue<String> left, CompletableFuture<Done> finished) {
+        String key = left.poll();
+        if (key == null) {
+            finished.complete(Done.DONE);
+        } else {
+            loop.when(retry(() -> copy(key)), done -> drain(left, finished), failure -> {
+                left.clear();
+                finished.completeExceptionally(
+                        new Failure(failure.kind(), "cannot copy " + key + ": " + failure.getMessage()));
+            });
+        }
+    }
+
+    private CompletableFuture<Done> copy(String key) {
+        return source.get(key).thenCompose(found -> found.isEmpty() ? Done.now() : store(key, found.get()));
+    }
+
+    private CompletableFuture<Done> store(String key, byte[] contents) {
+        Supplier<CompletableFuture<Boolean>> isStored =
+                () -> target.get(key).thenApply(stored -> Arrays.equals(stored.orElse(null), contents));
+        return isStored.get()
+                .thenCompose(already -> already
+                        ? completedFuture(true)
+                        : target.put(key, contents).thenCompose(done -> isStored.get()))
+                .thenApply(stored -> {
+                    if (!stored) {
+                        throw Failure.unknown("the new bucket does not return what was put");
+                    }
+                    copiedBytes += contents.length;
+                    return Done.DONE;
+                });
+    }
+
+    /** Waits until listings show a new object, and as long again, since they may show older ones later. */
+    private CompletableFuture<Done> awaitListings(Bucket bucket) {
+        long startNs = loop.nowNs();
+        return withMarker(
+                        bucket,
+                        key -> loop.retry(
+                                PAUSE,
+                                () -> !loop.hasElapsed(startNs, LISTING_TIMEOUT),
+                                () -> requireListed(bucket, key)))
+                .thenCompose(done -> loop.sleep(Duration.ofNanos(loop.nowNs() - startNs)));
+    }
+
+    private static CompletableFuture<Done> requireListed(Bucket bucket, String key) {
+        return bucket.isListed(key)
+                .thenCompose(listed -> listed
+                        ? Done.now()
+                        : CompletableFuture.failedFuture(Failure.retryable("listings leave out " + key)));
+    }
+
+    private <T> CompletableFuture<T> withMarker(Bucket bucket, Function<String, CompletableFuture<T>> use) {
+        String key = BucketTrial.prefixOf(SCRATCH)
+                + HexFormat.of().toHexDigits(loop.random().nextLong());
+        return retry(() -> bucket.putInReserve(key, new byte[1]))
+                .thenCompose(done -> use.apply(key))
+                .whenComplete((result, error) -> loop.detach(bucket.delete(List.of(key))));
+    }
+
+    private <T> CompletableFuture<T> retry(Supplier<CompletableFuture<T>> attempt) {
+        int[] left = {ATTEMPTS};
+        return loop.retry(PAUSE, () -> --left[0] > 0, attempt);
+    }
+}

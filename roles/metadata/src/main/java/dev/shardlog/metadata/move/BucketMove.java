@@ -1,0 +1,205 @@
+package dev.shardlog.metadata.move;
+
+import static dev.shardlog.bucket.BucketLabel.MOVING;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.BucketCopy;
+import dev.shardlog.bucket.BucketLabel;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.backends.BackendRegistry;
+import dev.shardlog.cluster.backends.BucketRecord;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves all that a cluster keeps in one bucket to another, whichever nodes run, sleep or wake meanwhile.
+ *
+ * <ol>
+ *   <li>The metadata gets labels that no bucket has, so a node that starts or joins from then on uses neither.
+ *   <li>Each earlier incarnation is fenced, in the metadata and in the old bucket.
+ *   <li>The objects are copied.
+ *   <li>The new bucket gets labels of its own, and one commit records them.
+ * </ol>
+ *
+ * <p>Until that commit the old bucket is whole. So a move can be repeated, with any target, and one to the old bucket itself cancels it.
+ */
+public final class BucketMove {
+    /** The metadata's leader goes on storing its archive there, until it restarts. */
+    private static final String ARCHIVE = "metadata/";
+
+    private static final int ATTEMPTS = 10;
+    private static final Duration PAUSE = Duration.ofMillis(500);
+
+    /** The cluster's folders in one bucket. */
+    public interface Folders {
+        /** A backend's folder, or for null the cluster's, which holds all the others. */
+        Bucket of(@Nullable String backend);
+    }
+
+    /** Fences a backend's incarnations, and gives the keys of their objects that listings lack, in its folder. */
+    public interface Fencer {
+        CompletableFuture<List<String>> fence(Loop loop, Bucket folder, Registry registry, Set<Long> incarnations);
+    }
+
+    /**
+     * A label, as the metadata had it.
+     *
+     * @param backend null unless it is a backend's
+     * @param id without the mark of a move
+     */
+    private record Label(String key, @Nullable String backend, String id) {}
+
+    /** The labels that this move has marked, and a state in which they are. */
+    private record Closed(List<Label> labels, ClusterState state) {}
+
+    private final Loop loop;
+    private final Metadata metadata;
+    private final Folders source;
+    private final Folders target;
+    private final Fencer fencer;
+    private final BucketCopy copy;
+
+    public BucketMove(Loop loop, Metadata metadata, Folders source, Folders target, Fencer fencer) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.source = source;
+        this.target = target;
+        this.fencer = fencer;
+        this.copy = new BucketCopy(loop, source.of(null), target.of(null));
+    }
+
+    public long copiedBytes() {
+        return copy.copiedBytes();
+    }
+
+    /** Completes once the target is the cluster's bucket, which it may be already. */
+    public CompletableFuture<Done> run() {
+        return copy.tryTarget()
+                .thenCompose(done -> retry(() -> labelsIn(source)))
+                .thenCompose(labels ->
+                        labels.isEmpty() ? requireMoved() : copy.isOneBucket().thenCompose(this::move));
+    }
+
+    private CompletableFuture<Done> requireMoved() {
+        return retry(() -> labelsIn(target)).thenApply(labels -> {
+            if (labels.isEmpty()) {
+                throw Failure.conflict("neither bucket has the cluster's label, so nothing was moved");
+            }
+            return Done.DONE;
+        });
+    }
+
+    private CompletableFuture<Done> move(boolean isOneBucket) {
+        return retry(() -> labelsIn(source).thenCompose(this::close))
+                .thenCompose(closed -> fence(closed.labels())
+                        .thenCompose(done -> isOneBucket ? Done.now() : copy.copyListed(key -> key.startsWith(ARCHIVE)))
+                        .thenCompose(done -> relabel(closed.labels(), closed.state()))
+                        .exceptionally(error -> {
+                            throw Failure.unknown(
+                                    Failure.of(error).getMessage()
+                                            + "\nThe move is unfinished, and nodes use neither bucket. Repeat it, or move to the old bucket to cancel it.");
+                        }));
+    }
+
+    /** Snapshots' pointers get new versions too, so that no upload to the old bucket replaces one. */
+    private CompletableFuture<Closed> close(List<Label> labels) {
+        ClusterState state = requireUnchanged(metadata.state(), labels);
+        Map<String, byte[]> writes = idsOf(labels, label -> MOVING + label.id());
+        state.values(SnapshotPointers.PREFIX).forEach((key, pointer) -> writes.put(key, pointer.bytes()));
+        return commit(state, writes)
+                .exceptionally(error -> {
+                    throw Failure.retryable(Failure.of(error).getMessage());
+                })
+                .thenApply(closed -> new Closed(labels, requireUnchanged(closed, labels)));
+    }
+
+    private static ClusterState requireUnchanged(ClusterState state, List<Label> labels) {
+        if (labels.isEmpty() || !labels.stream().allMatch(label -> label.equals(labelOf(state, label.key())))) {
+            throw Failure.retryable("the bucket's label has changed");
+        }
+        return state;
+    }
+
+    private CompletableFuture<List<Label>> labelsIn(Folders bucket) {
+        return metadata.sync()
+                .thenCompose(state -> Futures.all(state.values(BucketRecord.PREFIX).keySet().stream()
+                        .map(key -> labelOf(state, key))
+                        .map(label -> BucketLabel.isIn(bucket.of(label.backend()), label.id())
+                                .thenApply(found -> found ? Stream.of(label) : Stream.<Label>empty()))
+                        .toList()))
+                .thenApply(found -> found.stream().flatMap(Function.identity()).toList());
+    }
+
+    private static Label labelOf(ClusterState state, String key) {
+        Stored stored = state.values().get(key);
+        String id = stored == null ? "" : new String(stored.bytes(), UTF_8);
+        return new Label(key, BucketRecord.backendOf(key), id.startsWith(MOVING) ? id.substring(MOVING.length()) : id);
+    }
+
+    /** The state is at least as new as the commit that closed the bucket, so any other incarnation knows of that. */
+    private CompletableFuture<?> fence(List<Label> labels) {
+        return Futures.all(labels.stream()
+                .flatMap(label -> Stream.ofNullable(label.backend()))
+                .map(backend -> retry(() -> metadata.sync().thenCompose(state -> fence(state, backend)))
+                        .thenCompose(new BucketCopy(loop, source.of(backend), target.of(backend))::copyAll))
+                .toList());
+    }
+
+    private CompletableFuture<List<String>> fence(ClusterState state, String backend) {
+        Registry registry = new BackendRegistry(metadata, backend);
+        Set<Long> incarnations = new TreeSet<>();
+        registry.servers().forEach(service -> incarnations.add(service.incarnation()));
+        state.shardNumbers().stream()
+                .flatMap(shard -> registry.segments(shard).stream())
+                .flatMap(segment -> segment.placement().holders().stream())
+                .forEach(holder -> incarnations.add(holder.incarnation()));
+        return fencer.fence(loop, source.of(backend), registry, incarnations);
+    }
+
+    private CompletableFuture<Done> relabel(List<Label> labels, ClusterState closed) {
+        String id = HexFormat.of().toHexDigits(loop.random().nextLong());
+        return retry(() -> Futures.all(labels.stream()
+                        .map(label -> BucketLabel.store(target.of(label.backend()), id))
+                        .toList()))
+                .thenCompose(stored -> commit(closed, idsOf(labels, label -> id)))
+                .thenApply(state -> Done.DONE);
+    }
+
+    private static Map<String, byte[]> idsOf(List<Label> labels, Function<Label, String> id) {
+        Map<String, byte[]> writes = new TreeMap<>();
+        labels.forEach(label -> writes.put(label.key(), id.apply(label).getBytes(UTF_8)));
+        return writes;
+    }
+
+    /** Writes values unless one has changed since {@code seen}. So of two moves at once, only the later one finishes. */
+    private CompletableFuture<ClusterState> commit(ClusterState seen, Map<String, byte[]> writes) {
+        Map<String, Long> versions = new TreeMap<>();
+        writes.keySet().forEach(key -> versions.put(key, seen.versionOf(key)));
+        return metadata.commit(new Command.Put(versions, writes, List.of()));
+    }
+
+    private <T> CompletableFuture<T> retry(Supplier<CompletableFuture<T>> attempt) {
+        int[] left = {ATTEMPTS};
+        return loop.retry(PAUSE, () -> --left[0] > 0, attempt);
+    }
+}
