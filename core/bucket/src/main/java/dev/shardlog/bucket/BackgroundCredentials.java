@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.utils.IoUtils;
+import software.amazon.awssdk.utils.SdkAutoCloseable;
 
 /**
  * Gives the last credentials for as long as they are valid, and asks their source on a thread of its own. The SDK's
@@ -73,6 +73,8 @@ final class BackgroundCredentials implements AwsCredentialsProvider, AutoCloseab
     @Override
     public void close() {
         renewer.shutdownNow();
-        IoUtils.closeIfCloseable(source, LOG);
+        if (source instanceof SdkAutoCloseable closeable) {
+            closeable.close();
+        }
     }
 }

@@ -217,17 +217,7 @@ class EndToEndTest {
     @Tag("outside")
     void theLogGoesToMinioAndBack(@TempDir Path store) throws Exception {
         try (Minio minio = new Minio(store)) {
-            BucketConfig bucket = minio.config();
-            Path file = Files.writeString(
-                    store.resolve("bucket.yaml"),
-                    "{endpoints: ['%s'], region: %s, name: %s, keys: {access_key: %s, secret_key: %s}}"
-                            .formatted(
-                                    bucket.endpoints().getFirst(),
-                                    bucket.region(),
-                                    bucket.name(),
-                                    bucket.keys().accessKey(),
-                                    bucket.keys().secretKey()));
-            succeeds("up --bucket " + file + " --shards " + SHARDS + " --port " + PORT);
+            succeeds("up --bucket " + describe(minio, store) + " --shards " + SHARDS + " --port " + PORT);
             ClusterFile manifest = ClusterFile.read(dir);
             assertThat(manifest.options().objectStores()).isZero();
             Map<String, Ack> acked = new ConcurrentHashMap<>();
@@ -236,6 +226,41 @@ class EndToEndTest {
                 assertHolds(client.http(), acked, THERE_AND_BACK);
             }
         }
+    }
+
+    @Test
+    @Tag("outside")
+    void theLogAndTheIndexComeBackFromTheBucketThatTheClusterMovedTo(@TempDir Path store) throws Exception {
+        try (Minio minio = new Minio(store)) {
+            succeeds("up --metadata 1 --object-stores 1 --indexers 1 --shards " + SHARDS + " --port " + PORT);
+            ClusterFile manifest = ClusterFile.read(dir);
+            Map<String, Ack> acked = new ConcurrentHashMap<>();
+            String move = "move-bucket --to " + describe(minio, store);
+            try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
+                underLoad(client, acked, "switch --to objects", move, move);
+            }
+            succeeds("down");
+            Files.move(Path.of(manifest.node("indexer-1").data()), store.resolve("lost-index"));
+            succeeds("up");
+            succeeds("wait");
+            LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN).kill("object-store-1");
+            try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
+                assertHolds(api, acked, THERE_AND_BACK);
+            }
+        }
+    }
+
+    private static Path describe(Minio minio, Path store) throws IOException {
+        BucketConfig bucket = minio.config();
+        return Files.writeString(
+                store.resolve("bucket.yaml"),
+                "{endpoints: ['%s'], region: %s, name: %s, keys: {access_key: %s, secret_key: %s}}"
+                        .formatted(
+                                bucket.endpoints().getFirst(),
+                                bucket.region(),
+                                bucket.name(),
+                                bucket.keys().accessKey(),
+                                bucket.keys().secretKey()));
     }
 
     @Test
