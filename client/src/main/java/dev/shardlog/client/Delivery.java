@@ -2,6 +2,7 @@ package dev.shardlog.client;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import dev.shardlog.client.Submission.Part;
 import dev.shardlog.protocol.Ack;
@@ -214,10 +215,10 @@ final class Delivery {
     private Layout layoutOf(List<Last> logged) {
         for (long version : logged.isEmpty() ? Set.<Long>of() : versions()) {
             Layout layout = layoutAt(version);
-            Set<Last> entries = new HashSet<>();
-            layout.parts()
-                    .forEach(part -> entries.add(new Last(part.shard, request.sequence(), part.checksum(), false)));
-            if (entries.containsAll(logged)) {
+            Map<Integer, Part> parts = layout.parts().stream().collect(toMap(part -> part.shard, part -> part));
+            if (logged.stream()
+                    .allMatch(last -> parts.containsKey(last.shard())
+                            && parts.get(last.shard()).matches(last.checksum()))) {
                 return layout;
             }
         }
@@ -240,7 +241,11 @@ final class Delivery {
     private Layout layoutAt(long version) {
         @Nullable Write[] writes = resolveAt(version);
         Submission submission = new Submission(request.writes(), (place, ack) -> acks[place] = ack);
-        return new Layout(writes, submission.split(writes, shards));
+        // Only a client can use a sequence twice. A key's claim covers its whole request already.
+        boolean mayBeReused = request.sender() == Numbered.Sender.CLIENT
+                && !request.producer().isKey();
+        return new Layout(
+                writes, mayBeReused ? submission.splitAsRequest(writes, shards) : submission.split(writes, shards));
     }
 
     private @Nullable Write[] resolveAt(long version) {

@@ -6,11 +6,14 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One call's writes, split into an entry for each shard, and the acks that have come back. */
@@ -53,8 +56,8 @@ final class Submission {
         }
 
         /** Known until the entry is taken. */
-        int checksum() {
-            return requireNonNull(entry).checksum();
+        boolean matches(int fingerprint) {
+            return requireNonNull(entry).matches(fingerprint);
         }
 
         /** Called once. The bytes then live no longer than the taker needs them. */
@@ -108,6 +111,25 @@ final class Submission {
 
     /** Encodes writes, by their places in the call, and leaves out the null ones. Any thread may call. */
     List<Part> split(@Nullable Write[] writes, int shards) {
+        return encode(writes, shards, Entry::of);
+    }
+
+    /** The same, and each entry names the whole, so that a shard can tell its part of one request from the same part of another. */
+    List<Part> splitAsRequest(@Nullable Write[] writes, int shards) {
+        List<Part> parts = encode(writes, shards, Entry::partOfRequest);
+        ByteBuffer content = ByteBuffer.allocate(Integer.BYTES * (2 * parts.size() + writes.length));
+        for (Part part : parts) {
+            content.putInt(requireNonNull(part.entry).checksum()).putInt(part.count);
+            for (int write = 0; write < part.count; write++) {
+                content.putInt(part.placeOf(write));
+            }
+        }
+        long hash = Bytes.getLong(Bytes.newSha256().digest(content.array()), 0);
+        parts.forEach(part -> requireNonNull(part.entry).setRequest(hash, parts.size()));
+        return parts;
+    }
+
+    private List<Part> encode(@Nullable Write[] writes, int shards, BiFunction<Integer, List<Write>, Entry> encoder) {
         long[] order = new long[writes.length];
         int count = 0;
         for (int place = 0; place < writes.length; place++) {
@@ -123,7 +145,7 @@ final class Submission {
             int shard = (int) (order[i] >>> 32);
             ofShard.add(requireNonNull(writes[(int) order[i]]));
             if (i + 1 == count || order[i + 1] >>> 32 != shard) {
-                parts.add(new Part(Entry.of(shard, ofShard), order, i + 1 - ofShard.size()));
+                parts.add(new Part(encoder.apply(shard, ofShard), order, i + 1 - ofShard.size()));
                 ofShard.clear();
             }
         }

@@ -42,7 +42,7 @@ final class KnownProducers {
         Receipts known = get(entry.producer());
         Receipts history = known == null ? activate(entry.producer(), new Receipts()) : known;
         activeBytes += RECEIPT_HEAP_BYTES;
-        return history.add(entry.sequence(), position, timestamp, entry.checksum(), entry.window());
+        return history.add(entry.sequence(), position, timestamp, entry.fingerprint(), entry.window());
     }
 
     private Receipts activate(ProducerId producer, Receipts history) {

@@ -54,7 +54,7 @@ final class Receipts implements Receipt.Keeper {
             receipt = receipt.next;
         }
         found = receipt;
-        return receipt != null && receipt.sequence == resend.sequence() && receipt.checksum == resend.checksum()
+        return receipt != null && receipt.sequence == resend.sequence() && resend.matches(receipt.checksum)
                 ? receipt
                 : null;
     }

@@ -17,17 +17,19 @@ import java.util.function.Predicate;
  *
  * <pre>
  * entry: 0      4         5       9          25         33       37      41    45
- *        | size | version | shard | producer | sequence | window | count | crc | writes
+ *        | size | version | shard | producer | sequence | window | count | crc | request? | writes
+ * request: | hash:8 | shards:4 |
  * write: | op:1 | index size:1 | id size:2 | doc size:4 | conditions size:2 | index | id | doc | conditions
  * </pre>
  *
- * The CRC-32C covers the writes, and also tells a resend from other content. {@code window} is 0 for a producer that
+ * The CRC-32C covers the writes. The {@link #fingerprint} tells a resend from other content. {@code window} is 0 for a producer that
  * sends one request at a time, whose sequences in one shard have gaps. A pipelining producer numbers its entries in
  * each shard 1, 2, 3, so that a gap shows, and its window counts the entries that it may still resend, this one
  * included.
  *
- * <p>The version's three high bits are room for optional fields between the header and the writes, in this order: a
- * codec, a dictionary and a producer's epoch. An entry without them pays nothing, and one with them is refused for now.
+ * <p>The version's four high bits announce optional fields between the header and the writes, in the order of their bits. 0x10 is
+ * the request that the entry is part of: a hash of all its entries, and their number. 0x20 is kept for a named producer's epoch and
+ * previous sequence, 0x40 for a codec and 0x80 for a dictionary. An entry with one of those three is refused for now.
  */
 public final class Entry {
     private static final byte VERSION = 1;
@@ -39,6 +41,10 @@ public final class Entry {
     private static final int COUNT_AT = 37;
     private static final int CRC_AT = 41;
     private static final int HEADER_BYTES = 45;
+    private static final int HAS_REQUEST = 0x10;
+    private static final int REQUEST_HASH_AT = HEADER_BYTES;
+    private static final int REQUEST_SHARDS_AT = REQUEST_HASH_AT + Long.BYTES;
+    private static final int REQUEST_BYTES = Long.BYTES + Integer.BYTES;
     private static final int WRITE_HEADER_BYTES = 10;
 
     private final byte[] array;
@@ -51,22 +57,31 @@ public final class Entry {
 
     /** Encodes writes that have passed {@link WriteRules}. The entry must be {@link #number}ed before it is sent. */
     public static Entry of(int shard, List<Write> writes) {
+        return encode(VERSION, shard, writes);
+    }
+
+    /** The same, with room for {@link #setRequest}.  */
+    public static Entry partOfRequest(int shard, List<Write> writes) {
+        return encode(VERSION | HAS_REQUEST, shard, writes);
+    }
+
+    private static Entry encode(int version, int shard, List<Write> writes) {
         byte[][] names = new byte[2 * writes.size()][];
-        int size = HEADER_BYTES;
+        int size = headerBytes(version);
         for (int i = 0; i < writes.size(); i++) {
             Write write = writes.get(i);
             names[2 * i] = write.index().getBytes(UTF_8);
             names[2 * i + 1] = write.id().getBytes(UTF_8);
             size += sizeOf(names[2 * i].length, names[2 * i + 1].length, write);
         }
-        ByteBuffer out = ByteBuffer.allocate(size).position(HEADER_BYTES);
+        ByteBuffer out = ByteBuffer.allocate(size).position(headerBytes(version));
         for (int i = 0; i < writes.size(); i++) {
             Write write = writes.get(i);
             out.put(write.op().code()).put((byte) names[2 * i].length).putChar((char) names[2 * i + 1].length);
             out.putInt(write.doc().length).putChar((char) write.conditions().length);
             out.put(names[2 * i]).put(names[2 * i + 1]).put(write.doc()).put(write.conditions());
         }
-        return framed(out.array(), shard, writes.size());
+        return framed(out.array(), version, shard, writes.size());
     }
 
     /** The bytes of an entry of shard 0 with {@code count} writes of these entries, after their first {@code skip}. */
@@ -84,13 +99,21 @@ public final class Entry {
         Invariants.require(passed >= skip + count, "an excerpt lies within its entries");
         ByteBuffer out = ByteBuffer.allocate(size).position(HEADER_BYTES);
         parts.forEach(out::put);
-        return framed(out.array(), 0, count).array;
+        return framed(out.array(), VERSION, 0, count).array;
     }
 
-    private static Entry framed(byte[] array, int shard, int count) {
+    private static int headerBytes(int version) {
+        return HEADER_BYTES + ((version & HAS_REQUEST) == 0 ? 0 : REQUEST_BYTES);
+    }
+
+    private int writesAt() {
+        return at + headerBytes(array[at + VERSION_AT]);
+    }
+
+    private static Entry framed(byte[] array, int version, int shard, int count) {
         ByteBuffer.wrap(array)
                 .putInt(0, array.length)
-                .put(VERSION_AT, VERSION)
+                .put(VERSION_AT, (byte) version)
                 .putInt(SHARD_AT, shard)
                 .putInt(COUNT_AT, count);
         return new Entry(array, 0).checksummed();
@@ -101,7 +124,7 @@ public final class Entry {
         if (number >= count()) {
             return at + size();
         }
-        int start = at + HEADER_BYTES;
+        int start = writesAt();
         for (int passed = 0; passed < number; passed++) {
             start += (int) lengthOfWriteAt(start);
         }
@@ -113,9 +136,9 @@ public final class Entry {
      * {@link #of} or from here, and leaves room to go on. It must be {@link #checksummed} before it is sent.
      */
     public Entry followedBy(Entry more) {
-        int size = size() + more.size() - HEADER_BYTES;
+        int size = size() + more.at + more.size() - more.writesAt();
         Entry joined = size <= array.length ? this : new Entry(Arrays.copyOf(array, size + size / 2), 0);
-        System.arraycopy(more.array, more.at + HEADER_BYTES, joined.array, size(), size - size());
+        System.arraycopy(more.array, more.writesAt(), joined.array, size(), size - size());
         Bytes.putInt(joined.array, COUNT_AT, count() + more.count());
         Bytes.putInt(joined.array, 0, size);
         return joined;
@@ -128,7 +151,7 @@ public final class Entry {
     }
 
     private int checksumOfWrites() {
-        return Bytes.crc32c(array, at + HEADER_BYTES, size() - HEADER_BYTES);
+        return Bytes.crc32c(array, writesAt(), at + size() - writesAt());
     }
 
     static int sizeOf(Write write) {
@@ -145,7 +168,10 @@ public final class Entry {
         int at = from;
         while (at < limit) {
             int size = limit - at < HEADER_BYTES ? 0 : Bytes.getInt(array, at);
-            if (size < HEADER_BYTES || size > limit - at || array[at + VERSION_AT] != VERSION) {
+            if (size < HEADER_BYTES
+                    || size > limit - at
+                    || (array[at + VERSION_AT] & ~HAS_REQUEST) != VERSION
+                    || size < headerBytes(array[at + VERSION_AT])) {
                 throw Failure.invalid("a malformed entry");
             }
             entries.add(new Entry(array, at));
@@ -158,7 +184,7 @@ public final class Entry {
     public void verify(int shards) {
         WriteRules.checkEntry(count(), size());
         int limit = at + size();
-        int next = at + HEADER_BYTES;
+        int next = writesAt();
         int found = 0;
         while (limit - next >= WRITE_HEADER_BYTES) {
             Op.coded(array[next]);
@@ -176,6 +202,7 @@ public final class Entry {
                 && shard() >= 0
                 && shard() < shards
                 && sequence() > 0
+                && (!hasRequest() || (requestShards() > 0 && requestShards() <= shards))
                 && window() >= 0
                 && window() <= Limits.PIPELINE_DEPTH
                 && checksum() == checksumOfWrites();
@@ -201,9 +228,7 @@ public final class Entry {
     /** Refuses the ops that only the cluster logs. It reads only the writes' headers, and may come before {@link #verify}. */
     void refuseClusterOps() {
         int limit = at + size();
-        for (long next = (long) at + HEADER_BYTES;
-                limit - next >= WRITE_HEADER_BYTES;
-                next += lengthOfWriteAt((int) next)) {
+        for (long next = writesAt(); limit - next >= WRITE_HEADER_BYTES; next += lengthOfWriteAt((int) next)) {
             Op op = Op.coded(array[(int) next]);
             if (!op.isForDocument()) {
                 throw new Failure(Failure.Kind.DENIED, "only the cluster itself logs a " + op.label());
@@ -215,7 +240,7 @@ public final class Entry {
     public boolean writesTo(Predicate<String> indexes) {
         int lastFrom = 0;
         int lastTo = -1;
-        for (int next = at + HEADER_BYTES; next < at + size(); next += (int) lengthOfWriteAt(next)) {
+        for (int next = writesAt(); next < at + size(); next += (int) lengthOfWriteAt(next)) {
             int from = next + WRITE_HEADER_BYTES;
             int to = from + Byte.toUnsignedInt(array[next + 1]);
             if (Op.coded(array[next]).isForDocument()
@@ -244,6 +269,32 @@ public final class Entry {
         Bytes.putLong(array, at + PRODUCER_AT + 8, producer.nonce());
         Bytes.putLong(array, at + SEQUENCE_AT, sequence);
         Bytes.putInt(array, at + WINDOW_AT, window);
+    }
+
+    /** Says which request an entry from {@link #partOfRequest} belongs to, and how many shards have a part of that. */
+    public void setRequest(long hash, int shards) {
+        Invariants.require(hasRequest(), "an entry has room for its request");
+        Bytes.putLong(array, at + REQUEST_HASH_AT, hash);
+        Bytes.putInt(array, at + REQUEST_SHARDS_AT, shards);
+    }
+
+    private boolean hasRequest() {
+        return (array[at + VERSION_AT] & HAS_REQUEST) != 0;
+    }
+
+    /** How many shards have a part of its request, or 0 if it does not say. */
+    public int requestShards() {
+        return hasRequest() ? Bytes.getInt(array, at + REQUEST_SHARDS_AT) : 0;
+    }
+
+    /** What a shard remembers of the content: of these writes, and of the whole request if it names one. */
+    public int fingerprint() {
+        return checksum() ^ (hasRequest() ? Long.hashCode(Bytes.getLong(array, at + REQUEST_HASH_AT)) : 0);
+    }
+
+    /** Whether it has the content of the entry with this fingerprint. Up to 0.4.0 that was the checksum alone. */
+    public boolean matches(int fingerprint) {
+        return fingerprint == fingerprint() || fingerprint == checksum();
     }
 
     public List<Write> writes() {

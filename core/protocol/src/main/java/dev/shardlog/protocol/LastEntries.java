@@ -19,6 +19,7 @@ public record LastEntries(ProducerId producer, List<Integer> shards) implements 
 
     /**
      * @param sequence 0 if there is none
+     * @param checksum its {@link Entry#fingerprint}
      * @param forgotten whether the shard may have forgotten the producer; then {@code sequence} is the highest that it can have had
      */
     public record Last(int shard, long sequence, int checksum, boolean forgotten) {}

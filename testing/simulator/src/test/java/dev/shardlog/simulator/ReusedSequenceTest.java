@@ -1,0 +1,96 @@
+package dev.shardlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.shardlog.client.Router;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.World;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A producer sends other content under a sequence that it has used. */
+class ReusedSequenceTest {
+    private static final int SHARDS = 6;
+
+    private final AliasScene scene = new AliasScene(1);
+    private final Router gateway = scene.gateway("gateway");
+    private final ProducerId producer = ProducerId.issue(scene.app);
+    private final Write first = writeTo(0);
+    private final Write second = writeTo(1);
+
+    private Write writeTo(int shard) {
+        return scene.writes("stock", 200).stream()
+                .filter(write -> write.shard(SHARDS) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<Ack> append(Write... writes) {
+        return scene.world.await(
+                scene.persist(() -> gateway.appendNumbered(producer, 1, List.of(writes), Duration.ofSeconds(2))));
+    }
+
+    private void assertConflict(Write... writes) {
+        assertThat(catchThrowable(() -> append(writes)))
+                .as("the refusal of other content")
+                .isInstanceOfSatisfying(
+                        Failure.class, refusal -> assertThat(refusal.kind()).isEqualTo(Failure.Kind.CONFLICT));
+    }
+
+    @Test
+    void aRequestThatSharesOneShardsPartWithTheFirstIsAConflict() {
+        List<Ack> acks = append(first, second);
+
+        assertConflict(first);
+        assertConflict(second, first);
+        assertConflict(first, second, writeTo(2));
+        assertThat(append(first, second)).isEqualTo(acks);
+    }
+
+    @Test
+    void aShardsNextOwnerStillTellsAPartFromTheWhole() {
+        List<Ack> acks = append(first, second);
+
+        // The first takeover reads the entry, and the second a checkpoint.
+        for (int takeover = 0; takeover < 2; takeover++) {
+            scene.cluster.reboot(scene.cluster.state().shard(0).owner());
+            scene.cluster.awaitGreen();
+            assertConflict(first);
+            assertThat(append(first, second)).isEqualTo(acks);
+        }
+    }
+
+    @Test
+    void aResendCompletesARequestWhoseFirstPartWasLoggedWithNoHash() {
+        Entry old = Entry.of(0, List.of(first));
+        old.number(producer, 1, 0);
+        ByteBuffer bytes = ByteBuffer.allocate(old.size());
+        old.copyTo(bytes);
+        Append.Answers logged = scene.world.await(scene.app
+                .network()
+                .call(
+                        World.addressOf(scene.cluster.state().shard(0).owner()),
+                        new Append(bytes.array(), 0),
+                        Duration.ofSeconds(2)));
+
+        assertThat(append(first, second)).hasSize(2).startsWith(new Ack(0, logged.position(0), logged.timestamp(0)));
+        assertThat(scene.readLog()).hasSize(2);
+    }
+
+    @Test
+    @KnownBug(id = "wrong-35", failsWith = "the refusal of other content")
+    void aRequestThatSharesNoShardWithTheFirstIsAConflict() {
+        append(first);
+
+        assertConflict(second);
+    }
+}
