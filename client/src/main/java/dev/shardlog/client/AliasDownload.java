@@ -3,6 +3,7 @@ package dev.shardlog.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
@@ -16,9 +17,11 @@ final class AliasDownload {
 
     private final Detours detours;
     private final Address writer;
+    private final UsedNames current;
     private final Map<String, Aliases.Alias> byName = new HashMap<>();
 
-    AliasDownload(Detours detours, Address writer) {
+    AliasDownload(Detours detours, Address writer, UsedNames current) {
+        this.current = current;
         this.detours = detours;
         this.writer = writer;
     }
@@ -28,7 +31,7 @@ final class AliasDownload {
     }
 
     private CompletableFuture<Aliases.Page> ask(String from) {
-        return detours.call(writer, new Aliases.Lookup(from), PAGE_TIMEOUT);
+        return detours.call(writer, new Aliases.Lookup(from, current), PAGE_TIMEOUT);
     }
 
     private CompletableFuture<Aliases> take(Aliases.Page page, long version) {
@@ -38,7 +41,7 @@ final class AliasDownload {
         byName.putAll(page.part().byName());
         String next = page.next();
         return next == null
-                ? completedFuture(new Aliases(version, byName, page.part().ending()))
+                ? completedFuture(new Aliases(version, byName))
                 : ask(next).thenCompose(later -> take(later, version));
     }
 }

@@ -3,12 +3,14 @@ package dev.shardlog.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import dev.shardlog.client.Submission.Part;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.LastEntries.Last;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -83,9 +85,9 @@ final class Delivery {
                         request.writes(), acks, indexes, inDoubt, error == null ? null : Failure.of(error)));
     }
 
-    /** A request that has no other copy needs the question only as a fence. */
+    /** A request that has no other copy has nothing to ask. */
     private CompletableFuture<Done> begin(Layout present) {
-        return request.sender() == Numbered.Sender.THIS_NODE && hasIndexes() && router.areSwapsFenced(aliases, names)
+        return request.sender() == Numbered.Sender.THIS_NODE && hasIndexes()
                 ? send(request.producer(), present, present.parts())
                 : deliver(request.producer(), present);
     }
@@ -170,8 +172,11 @@ final class Delivery {
     }
 
     private CompletableFuture<Map<Integer, Last>> inquire(ProducerId producer) {
+        UsedNames homeless = UsedNames.of(
+                names.stream().filter(name -> aliases.indexOf(name) == null).collect(toSet()));
         return offload(this::shardsOfEveryLayout)
-                .thenCompose(asked -> router.inquire(producer, asked, aliases.version(), request.deadlineNs()))
+                .thenCompose(
+                        asked -> router.inquire(producer, asked, aliases.version(), homeless, request.deadlineNs()))
                 .thenApply(found -> {
                     if (isOutdated()) {
                         throw outdated();
@@ -313,6 +318,7 @@ final class Delivery {
         Sending(ProducerId producer, List<Part> parts) {
             this.parts = parts;
             this.unlogged = parts.size();
+            flow.pending.add(names);
             this.timer = loop.schedule(
                     Duration.ofNanos(Math.max(0, request.deadlineNs() - loop.nowNs())), () -> flow.fail(lateness()));
             for (Part part : parts) {

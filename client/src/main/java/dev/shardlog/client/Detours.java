@@ -3,8 +3,9 @@ package dev.shardlog.client;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Detour;
-import dev.shardlog.protocol.EndingNames;
+import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.protocol.ReleaseNames;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Loop;
@@ -69,8 +70,12 @@ final class Detours {
         return call(writer, question, new Detour.ForLastEntries(writer, question), timeout, part -> {});
     }
 
-    CompletableFuture<EndingNames.Heard> call(Address writer, EndingNames ending, Duration timeout) {
-        return call(writer, ending, new Detour.ForEndingNames(writer, ending), timeout, part -> {});
+    CompletableFuture<HoldNames.Held> call(Address writer, HoldNames hold, Duration timeout) {
+        return call(writer, hold, new Detour.ForHold(writer, hold), timeout, part -> {});
+    }
+
+    CompletableFuture<ReleaseNames.Released> call(Address writer, ReleaseNames release, Duration timeout) {
+        return call(writer, release, new Detour.ForRelease(writer, release), timeout, part -> {});
     }
 
     private <R> CompletableFuture<R> call(

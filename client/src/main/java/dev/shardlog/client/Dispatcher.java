@@ -1,9 +1,11 @@
 package dev.shardlog.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.shardlog.client.Submission.Part;
 import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When a name that the producer uses has changed, new calls are held until every queue is empty or was refused as stale.
  * What is left in the queues then is not in the log and never will be, so it can be split again. The last call with a
- * logged write was made before the change was complete. So it and those before it stay with their old index, and the later
+ * logged write was made before the change was stored, because of {@link PendingNames}.
+ * So it and those before it stay with their old index, and the later
  * ones go to the new one, which keeps the producer's order.
  *
  * <p>They stay even if that index has been deleted since, because in another shard they could follow later calls. They are then
@@ -55,13 +58,14 @@ final class Dispatcher implements Flow.Listener {
     /** @param resolvedBy null unless every write was resolved, by these aliases */
     void add(Submission submission, List<Part> parts, @Nullable Aliases resolvedBy) {
         submission.number = ++calls;
+        Set<String> used = submission.names();
+        flow.pending.add(used);
+        var _ = submission.result.whenComplete((acks, error) -> flow.pending.remove(used));
         Failure failure = flow.failure();
         if (failure != null) {
             submission.result.completeExceptionally(failure);
         } else if (resolvedBy != null && resolvedBy.version() == flow.aliases.version() && held.isEmpty()) {
-            for (int place = 0; place < submission.size(); place++) {
-                names.add(submission.nameOf(place));
-            }
+            names.addAll(used);
             dispatch(parts);
         } else {
             parts.forEach(part -> hold(part, part.takeEntry().writes()));
@@ -217,12 +221,16 @@ final class Dispatcher implements Flow.Listener {
         }
         confirming = true;
         long asked = calls;
+        UsedNames homeless = UsedNames.of(held.values().stream()
+                .flatMap(call -> call.submission().names().stream())
+                .filter(name -> flow.aliases.indexOf(name) == null)
+                .collect(toSet()));
         long startNs = loop.nowNs();
         loop.when(
                 loop.retry(
                         flow.options.maxBackoff(),
                         () -> flow.failure() == null && !loop.hasElapsed(startNs, flow.options.patience()),
-                        router::confirmAliases),
+                        () -> router.confirmAliases(homeless)),
                 done -> {
                     confirming = false;
                     confirmedCall = asked;

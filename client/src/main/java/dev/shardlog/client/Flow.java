@@ -33,6 +33,7 @@ final class Flow {
 
     final ProducerOptions options;
     final Listener listener;
+    final PendingNames pending = new PendingNames();
 
     /** Whether an overloaded shard is asked again. If not, it fails the flow. */
     final boolean waitsForRoom;

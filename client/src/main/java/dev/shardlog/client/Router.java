@@ -1,5 +1,6 @@
 package dev.shardlog.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toMap;
@@ -8,10 +9,12 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
-import dev.shardlog.protocol.EndingNames;
+import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.ReleaseNames;
 import dev.shardlog.protocol.Routes;
+import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
@@ -55,19 +58,21 @@ public final class Router {
     /** Timeouts allow for a link of 1 Mbit/s, since a resend of what is still being sent only fills it further. */
     private static final long SENDING_NS_PER_BYTE = 8000;
 
-    /** One message. Its entries share a writer, a timeout and a version of the aliases. */
+    /** One message. Its entries share a writer, a timeout, a version of the aliases and their pending names. */
     private final class Call {
         final Address writer;
         final SendWindow window;
         final Duration timeout;
+        final UsedNames pending;
         final List<ShardQueue.Attempt> attempts = new ArrayList<>();
         final BitSet answered = new BitSet();
         long sentNs;
         int bytes;
-        boolean settled = true;
+
         Loop.Timer timer = () -> {};
 
-        Call(Address writer, SendWindow window, Duration timeout) {
+        Call(Address writer, SendWindow window, Duration timeout, UsedNames pending) {
+            this.pending = pending;
             this.writer = writer;
             this.window = window;
             this.timeout = timeout;
@@ -78,8 +83,6 @@ public final class Router {
             attempt.shipment().sent();
             bytes += attempt.shipment().bytes();
             window.take(attempt);
-            Set<String> ending = attempt.queue().flow.aliases.ending();
-            settled &= ending.isEmpty() || !attempt.shipment().entry().writesTo(ending::contains);
         }
 
         void send() {
@@ -91,7 +94,7 @@ public final class Router {
             loop.when(
                     detours.call(
                             writer,
-                            new Append(entries.array(), attempts.getFirst().aliases(), settled),
+                            new Append(entries.array(), attempts.getFirst().aliases(), pending),
                             timeout.multipliedBy(LONGEST_TIMEOUTS)
                                     .plusNanos(SENDING_NS_PER_BYTE * window.unansweredBytes()),
                             this::hear),
@@ -134,7 +137,10 @@ public final class Router {
                     ShardQueue.Attempt attempt = attempts.get(answers.entry(i));
                     Verdict verdict = answers.verdict(i);
                     logged |= verdict == Verdict.LOGGED;
-                    if (open && (verdict == Verdict.OVERLOADED || verdict == Verdict.OUT_OF_ORDER)) {
+                    if (open
+                            && (verdict == Verdict.OVERLOADED
+                                    || verdict == Verdict.OUT_OF_ORDER
+                                    || verdict == Verdict.HELD)) {
                         refused.add(attempt);
                     } else if (open) {
                         release(attempt);
@@ -180,11 +186,10 @@ public final class Router {
         }
     }
 
-    private record Target(int writer, Duration timeout, long aliases) {}
+    private record Target(int writer, Duration timeout, long aliases, UsedNames pending) {}
 
     private final Loop loop;
     private final Detours detours;
-    private final SwapFence swaps;
     private final Trigger flush;
     private final ArrayDeque<ShardQueue> scheduled = new ArrayDeque<>();
     private final Set<ShardQueue> paused = new LinkedHashSet<>();
@@ -203,7 +208,6 @@ public final class Router {
         this.loop = loop;
         this.routes = routes;
         this.detours = new Detours(loop, network, this::routes, this::resendTo);
-        this.swaps = new SwapFence(loop, this);
         this.flush = new Trigger(loop, LINGER, this::flush);
         this.lastPauseNs = loop.nowNs() - loop.timings().slowAnswer().toNanos();
         noteTime(routes);
@@ -260,21 +264,10 @@ public final class Router {
 
     /** Takes the metadata's aliases. Without this, it fetches them from the first writer that refuses its old ones. */
     public void update(Aliases latest) {
-        take(latest);
-        if (routes.shards() > 0) {
-            swaps.follow();
-        }
-    }
 
-    private void take(Aliases latest) {
         if (latest.version() > aliases.version()) {
             aliases = latest;
         }
-    }
-
-    /** As {@link SwapFence#covers}. */
-    boolean areSwapsFenced(Aliases known, Set<String> names) {
-        return swaps.covers(known, names);
     }
 
     /**
@@ -293,19 +286,30 @@ public final class Router {
                 .thenApply(Appended::all);
     }
 
-    /** Completes once no shard can log a new write by aliases older than {@code version}. */
-    public CompletableFuture<?> fenceAliases(long version, long deadlineNs) {
-        return inquire(new ProducerId(0, 0), allShards(), version, deadlineNs);
-    }
-
     /** Completes once each shard's owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
-    public CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs) {
+    public CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs) {
         WriterPoll.Question<Integer> question =
-                (writer, shards) -> detours.call(writer, ending, loop.timings().writerLookup())
+                (writer, shards) -> detours.call(writer, hold, loop.timings().writerLookup())
                         .thenApply(heard -> heard.epochs().entrySet().stream()
                                 .filter(owned -> owned.getValue() >= epochs[owned.getKey()])
                                 .collect(toMap(Map.Entry::getKey, Map.Entry::getValue)));
         return new WriterPoll<>(loop, this::routes, allShards(), "its writer", question).run(deadlineNs);
+    }
+
+    /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. */
+    public CompletableFuture<?> release(long version, long deadlineNs) {
+        WriterPoll.Question<Integer> question = (writer, shards) -> detours.call(
+                        writer, new ReleaseNames(version), loop.timings().writerLookup())
+                .thenApply(released -> released.shards().stream().collect(toMap(shard -> shard, shard -> shard)));
+        return new WriterPoll<>(loop, this::routes, allShards(), "the change of names", question).run(deadlineNs);
+    }
+
+    /** A producer's last entry in a shard. */
+    public CompletableFuture<LastEntries.Last> lastEntry(ProducerId producer, int shard, long deadlineNs) {
+        BitSet asked = new BitSet();
+        asked.set(shard);
+        return inquire(producer, asked, 0, UsedNames.NONE, deadlineNs)
+                .thenApply(found -> requireNonNull(found.get(shard)));
     }
 
     private BitSet allShards() {
@@ -316,13 +320,13 @@ public final class Router {
 
     /** By shard, from writers that know this version of the aliases. If one knew later ones, the router has them by then. */
     CompletableFuture<Map<Integer, LastEntries.Last>> inquire(
-            ProducerId producer, BitSet asked, long version, long deadlineNs) {
+            ProducerId producer, BitSet asked, long version, UsedNames current, long deadlineNs) {
         WriterPoll.Question<LastEntries.Last> question = (writer, shards) -> detours.call(
                         writer,
-                        new LastEntries(producer, shards),
+                        new LastEntries(producer, shards, current),
                         loop.timings().writerLookup())
                 .thenCompose(answer -> answer.aliases() > aliases.version()
-                        ? fetchAliases(writer).thenApply(fetched -> answer)
+                        ? fetchAliases(writer, UsedNames.NONE).thenApply(fetched -> answer)
                         : completedFuture(answer))
                 .thenApply(answer -> answer.aliases() < version
                         ? Map.of()
@@ -335,19 +339,19 @@ public final class Router {
         return aliases;
     }
 
-    CompletableFuture<Done> fetchAliases(Address writer) {
-        return new AliasDownload(detours, writer).run().thenApply(fetched -> {
-            take(fetched);
+    CompletableFuture<Done> fetchAliases(Address writer, UsedNames current) {
+        return new AliasDownload(detours, writer, current).run().thenApply(fetched -> {
+            update(fetched);
             return Done.DONE;
         });
     }
 
-    /** Asks the owner of some shard, since a change of aliases is complete only when every owner knows it. */
-    CompletableFuture<Done> confirmAliases() {
+    /** Asks the owner of some shard, since each owner either knows of a change of these names or holds them. */
+    CompletableFuture<Done> confirmAliases(UsedNames current) {
         int owner = routes.owners()[loop.random().nextInt(shards())];
         return owner < 0
                 ? failedFuture(Failure.retryable("a shard has no writer yet"))
-                : fetchAliases(routes.writers().get(owner));
+                : fetchAliases(routes.writers().get(owner), current);
     }
 
     /** All the entries that are refused together share one fetch. */
@@ -356,7 +360,7 @@ public final class Router {
             return Done.now();
         }
         if (catchingUp.isDone()) {
-            catchingUp = fetchAliases(writer);
+            catchingUp = fetchAliases(writer, UsedNames.NONE);
         }
         return catchingUp;
     }
@@ -439,13 +443,15 @@ public final class Router {
         }
         Address writer = current.writers().get(owner);
         SendWindow window = windows.computeIfAbsent(writer, unseen -> new SendWindow(current.shards()));
-        Target target = new Target(owner, queue.flow.options.timeout(), queue.flow.aliases.version());
+        Target target = new Target(
+                owner, queue.flow.options.timeout(), queue.flow.aliases.version(), queue.flow.pending.names());
         while (window.admits(queue)) {
             ShardQueue.Attempt attempt = queue.next();
             if (attempt == null) {
                 return;
             }
-            Call call = filling.computeIfAbsent(target, unused -> new Call(writer, window, unused.timeout()));
+            Call call = filling.computeIfAbsent(
+                    target, unused -> new Call(writer, window, unused.timeout(), unused.pending()));
             call.add(attempt);
             if (call.bytes >= MESSAGE_BYTES) {
                 filling.remove(target);

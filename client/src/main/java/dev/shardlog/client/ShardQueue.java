@@ -164,6 +164,11 @@ final class ShardQueue {
                                         + " minutes, or a quarter of its writer's heap"));
             case OVERLOADED ->
                 failed(attempt, new Failure(Failure.Kind.OVERLOADED, "shard " + shard + " is overloaded"));
+            case HELD ->
+                failed(
+                        attempt,
+                        Failure.retryable("shard " + shard
+                                + " waits for the metadata to store a new index, a deletion or a change of aliases"));
             case MOVED -> failed(attempt, Failure.retryable("shard " + shard + " is changing writer"));
             case DELAYED, OUT_OF_ORDER -> failed(attempt, Failure.retryable("shard " + shard + " is delayed"));
         }

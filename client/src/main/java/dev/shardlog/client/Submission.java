@@ -11,7 +11,10 @@ import dev.shardlog.runtime.Failure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -170,6 +173,12 @@ final class Submission {
     /** The index or alias that the caller gave a write. */
     String nameOf(int place) {
         return names[place];
+    }
+
+    Set<String> names() {
+        Set<String> distinct = new HashSet<>(2);
+        Collections.addAll(distinct, names);
+        return distinct;
     }
 
     boolean hasAcks() {

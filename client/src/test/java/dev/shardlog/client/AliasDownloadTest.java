@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class AliasDownloadTest {
@@ -22,11 +22,11 @@ class AliasDownloadTest {
                         Aliases.Lookup.class,
                         lookup -> completedFuture(
                                 lookup.from().isEmpty()
-                                        ? new Aliases.Page(new Aliases(2, Map.of(), Set.of()), "shop")
-                                        : new Aliases.Page(new Aliases(3, Map.of(), Set.of()), null)));
+                                        ? new Aliases.Page(new Aliases(2, Map.of()), "shop")
+                                        : new Aliases.Page(new Aliases(3, Map.of()), null)));
 
         Detours detours = new Detours(app, app.network(), () -> fail("the link works"), detoured -> {});
-        assertThatThrownBy(() -> world.await(new AliasDownload(detours, writer.address()).run()))
+        assertThatThrownBy(() -> world.await(new AliasDownload(detours, writer.address(), UsedNames.NONE).run()))
                 .hasMessageContaining("changed while");
     }
 }

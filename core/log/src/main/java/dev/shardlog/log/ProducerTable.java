@@ -287,12 +287,14 @@ final class ProducerTable {
     Last lastEntry(int shard, ProducerId producer, long released, Now now) {
         Receipt last = lastReceipt(producer, now);
         if (last != null) {
-            return last.position < released ? new Last(shard, last.sequence, last.checksum, false) : null;
+            return last.position < released
+                    ? new Last(shard, last.sequence, last.checksum, last.position, false)
+                    : null;
         }
         long atMost = producer.isKey()
                 ? (hasExpired(producer, now) ? 1 : 0)
                 : forgottenSequence(producer, now.clusterMicros());
-        return new Last(shard, atMost, 0, atMost > 0);
+        return new Last(shard, atMost, 0, 0, atMost > 0);
     }
 
     int keyCount() {

@@ -129,6 +129,11 @@ public final class ShardLog {
         return producers.match(entry, now) instanceof ProducerTable.Resend;
     }
 
+    /** Whether the entry is neither a resend nor refused for its producer or sequence. */
+    public boolean isNew(Entry entry) {
+        return producers.match(entry, now) instanceof ProducerTable.Fresh;
+    }
+
     /** Logs a new entry, or answers a resend as its original is answered. With a {@code refusal}, only resends are taken. */
     public void offer(Entry entry, Waiter waiter, int place, @Nullable Verdict refusal) {
         require(isWritable(), "entries wait for the first link");

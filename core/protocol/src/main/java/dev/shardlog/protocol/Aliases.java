@@ -5,7 +5,6 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +12,11 @@ import org.jspecify.annotations.Nullable;
  * and says in each {@link Append} which version it used. A writer that knows a later one logs nothing new of it. So a stale
  * copy costs a resend, never a write to the wrong index.
  *
- * @param version rises whenever a name's writes are sent elsewhere, an index is deleted, or a name is reserved for an alias
+ * @param version rises whenever a name's writes are sent elsewhere, or an index is deleted
  * @param byName the names that are or were aliases; any other stands for itself
- * @param ending names whose generation had ended by this version, and whose drop some shard may still lack
  */
-public record Aliases(long version, Map<String, Alias> byName, Set<String> ending) {
-    public static final Aliases NONE = new Aliases(0, Map.of(), Set.of());
+public record Aliases(long version, Map<String, Alias> byName) {
+    public static final Aliases NONE = new Aliases(0, Map.of());
 
     /** A {@link Page} ends once it has this many names and former indexes. */
     public static final int PAGE_ROWS = 2000;
@@ -41,9 +39,13 @@ public record Aliases(long version, Map<String, Alias> byName, Set<String> endin
     /** @param next the name that the next page starts with; null for the last */
     public record Page(Aliases part, @Nullable String next) {}
 
-    /** Asks a writer for a page of its copy, from a name on. The first starts from the empty string. */
+    /**
+     * Asks a writer for a page of its copy, from a name on. The first starts from the empty string.
+     *
+     * @param current names that the copy has to be right for. The writer refuses while it holds one
+     */
     @WireName("writer.aliases")
-    public record Lookup(String from) implements Request<Page>, Request.FromClient {
+    public record Lookup(String from, UsedNames current) implements Request<Page>, Request.FromClient {
         @Override
         public boolean writes() {
             return false;

@@ -8,13 +8,14 @@ import java.util.List;
  * Entries for shards of one writer, joined end to end. Each is answered once, as soon as its own shard can.
  *
  * @param aliases the version of {@link Aliases} that the entries' indexes are right for
- * @param settled whether none of those indexes is {@linkplain Aliases#ending ending}, so that a writer with earlier aliases may take them
+ * @param pending the names of all unacknowledged writes of the entries' senders, if those use several. A logged write ties the
+ *     earlier ones to its version of the aliases, so it has to wait while one of them is held
  */
 @WireName("writer.append")
-public record Append(byte[] entries, long aliases, boolean settled)
+public record Append(byte[] entries, long aliases, UsedNames pending)
         implements Request<Append.Answers>, Request.FromClient {
     public Append(byte[] entries, long aliases) {
-        this(entries, aliases, false);
+        this(entries, aliases, UsedNames.NONE);
     }
 
     @Override
@@ -32,7 +33,7 @@ public record Append(byte[] entries, long aliases, boolean settled)
         DELAYED,
         /** The writer's queues are full. */
         OVERLOADED,
-        /** Something must come first: the producer's previous entry, or a change of names that is under way. */
+        /** The producer's previous entry must come first. */
         OUT_OF_ORDER,
         /** The sequence is an old one, or was used for other content. */
         CONFLICT,
@@ -43,7 +44,9 @@ public record Append(byte[] entries, long aliases, boolean settled)
         /** The shard or its writer remembers as many idempotency keys as it can. */
         TOO_MANY_KEYS,
         /** The writer knows later aliases. The entry is not in the log, and no copy with these or older ones ever will be. */
-        STALE
+        STALE,
+        /** It waits for the metadata to store a change of names, or the creation of its index. */
+        HELD
     }
 
     /**

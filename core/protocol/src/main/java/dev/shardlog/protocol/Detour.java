@@ -26,9 +26,13 @@ public record Detour(Address to, @Nullable Append append) implements Request<App
     @WireName("writer.detour-last-entries")
     public record ForLastEntries(Address to, LastEntries question) implements Request<LastEntries.Found> {}
 
-    /** The same for a warning, which only a node may give. */
-    @WireName("writer.detour-ending-names")
-    public record ForEndingNames(Address to, EndingNames ending) implements Request<EndingNames.Heard> {}
+    /** The same for a hold, which only a node may ask for. */
+    @WireName("writer.detour-hold-names")
+    public record ForHold(Address to, HoldNames hold) implements Request<HoldNames.Held> {}
+
+    /** The same for its release. */
+    @WireName("writer.detour-release-names")
+    public record ForRelease(Address to, ReleaseNames release) implements Request<ReleaseNames.Released> {}
 
     @Override
     public void refuseWhatOnlyNodesMay() {

@@ -26,8 +26,10 @@ import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Ack;
-import dev.shardlog.protocol.EndingNames;
+import dev.shardlog.protocol.HoldNames;
+import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.runtime.Address;
@@ -251,12 +253,24 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
-    public CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs) {
-        return Done.now();
+    public CompletableFuture<?> release(long version, long deadlineNs) {
+        return hearEveryWriter();
     }
 
     @Override
-    public CompletableFuture<?> fenceAliases(long version, long deadlineNs) {
+    public CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs) {
+        return hearEveryWriter();
+    }
+
+    @Override
+    public CompletableFuture<LastEntries.Last> lastEntry(ProducerId producer, int shard, long deadlineNs) {
+        return later(
+                true,
+                () -> new LastEntries.Last(
+                        shard, 1, 0, logs.get(shard).getLast().position(), false));
+    }
+
+    private CompletableFuture<?> hearEveryWriter() {
         return later(true, () -> {
             if (!silent.isEmpty()) {
                 throw Failure.retryable(silent + " have not confirmed the aliases");

@@ -9,14 +9,15 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Document;
+import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.Ack;
-import dev.shardlog.protocol.EndingNames;
+import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LogRecord;
-import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
@@ -103,10 +104,6 @@ final class Rig {
         SimNode gateway = world.start("gateway");
         client = new SearchClient(gateway, gateway.network(), new FakeMetadata(this, gateway), logOf(gateway)::tails);
         indexes = new IndexClient(client.documents(), new IndexClient.Log() {
-            @Override
-            public CompletableFuture<List<Ack>> append(ProducerId producer, List<Write> drops, long deadlineNs) {
-                return gateway.sleep(Duration.ofMillis(5)).thenApply(woken -> appendAll(drops));
-            }
 
             @Override
             public CompletableFuture<List<LogRecord>> read(int shard, long from) {
@@ -115,15 +112,22 @@ final class Rig {
             }
 
             @Override
-            public CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs) {
+            public CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs) {
                 return Done.now();
             }
 
             @Override
-            public CompletableFuture<?> fenceAliases(long version, long deadlineNs) {
-                return Done.now();
+            public CompletableFuture<?> release(long version, long deadlineNs) {
+                return gateway.sleep(Duration.ofMillis(5)).thenApply(woken -> appendAll(dueDrops()));
             }
         });
+    }
+
+    private List<Write> dueDrops() {
+        return state.values(Names.CLEARING).keySet().stream()
+                .map(key -> key.substring(Names.CLEARING.length()))
+                .flatMap(name -> Drops.of(name, Names.of(state, name).generation() - 1, log.size()).stream())
+                .toList();
     }
 
     /** Gives each indexer a zone of its own, so that it builds its own segments and cannot start from a peer's. */

@@ -1,79 +1,90 @@
 package dev.shardlog.writer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toMap;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.AliasHistory;
-import dev.shardlog.documents.mapping.Reservations;
+import dev.shardlog.documents.mapping.Holds;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
-import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.protocol.ReleaseNames;
+import dev.shardlog.protocol.UsedNames;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sees that a write is logged only where its name means what its sender took it to mean. It keeps out new entries whose senders
- * resolved names by older {@link Aliases} than this writer knows, and writes to {@linkplain Reservations reserved} names. A write to
- * a name that is being deleted goes behind its shard's drop.
+ * resolved names by older {@link Aliases} than this writer knows, and writes to {@linkplain Holds held} names. A write goes behind
+ * the drop of its name's last generation, and after the creation of its index.
  */
 final class AliasFence {
     /** What an {@link Append} says of the names in its entries. */
-    record Basis(long aliases, boolean settled) {}
+    record Basis(long aliases, UsedNames pending) {}
 
     private final OwnedShards shards;
     private final AliasHistory history = new AliasHistory();
-    private final DueDrops drops = new DueDrops();
+    private final DueDrops drops;
+    private final IndexCreator creator;
 
-    /** The names that a gateway has warned of, each with the version of the aliases that reserves it. */
-    private final Map<String, Long> warnedOf = new HashMap<>();
+    /** The holds that a gateway has told of and the metadata has not, each name with the version that will. */
+    private final Map<String, Long> heldUntil = new HashMap<>();
 
-    /** While names are reserved: the position below which each log may hold writes to them. */
-    private final Map<ShardLog, Long> reservedFrom = new HashMap<>();
+    /** Those names, and the ones that the metadata holds. */
+    private final Set<String> held = new HashSet<>();
 
+    private long version;
     private Aliases aliases = Aliases.NONE;
     private NavigableMap<String, Aliases.Alias> sorted = new TreeMap<>();
-    private Set<String> reserved = Set.of();
 
-    AliasFence(OwnedShards shards) {
+    AliasFence(Loop loop, Metadata metadata, OwnedShards shards) {
         this.shards = shards;
+        this.drops = new DueDrops(loop, metadata);
+        this.creator = new IndexCreator(loop, metadata);
     }
 
     void serve(Network network) {
-        network.serve(Aliases.Lookup.class, lookup -> completedFuture(pageFrom(lookup.from())));
-        network.serve(EndingNames.class, ending -> completedFuture(hear(ending)));
+        network.serve(
+                Aliases.Lookup.class,
+                lookup -> lookup.current().overlaps(held)
+                        ? failedFuture(Failure.retryable("the alias is being changed"))
+                        : completedFuture(pageFrom(lookup.from())));
+        network.serve(HoldNames.class, hold -> completedFuture(hold(hold)));
+        network.serve(ReleaseNames.class, release -> completedFuture(release(release)));
         network.serve(LastEntries.class, asked -> completedFuture(find(asked)));
     }
 
     /** Call it in the same turn that gives up the shards which this state has taken away, or a refusal would not bind their next owner. */
     void follow(ClusterState state) {
         drops.follow(state);
-        reserved = Reservations.names(state);
+        creator.follow(state);
+        version = state.version();
+        heldUntil.values().removeIf(until -> until <= version);
+        held.clear();
+        held.addAll(heldUntil.keySet());
+        held.addAll(Holds.names(state));
         Aliases latest = history.of(state);
         if (latest.version() != aliases.version()) {
             aliases = latest;
-            warnedOf.values().removeIf(version -> version <= latest.version());
             sorted = new TreeMap<>(latest.byName());
-            for (OwnedShard shard : shards.all()) {
-                ShardLog log = shard.log();
-                if (log != null) {
-                    reservedFrom.put(log, log.next());
-                }
-            }
-        }
-        if (reserved.isEmpty()) {
-            reservedFrom.clear();
         }
     }
 
@@ -86,21 +97,33 @@ final class AliasFence {
         if (basis.aliases() < aliases.version()) {
             return Verdict.STALE;
         }
-        // A later version may have ended a name's generation, whose drop this writer does not know to be due.
-        boolean waits = (basis.aliases() > aliases.version() && !basis.settled())
-                || (!warnedOf.isEmpty() && entry.writesTo(warnedOf::containsKey))
-                || ((!reserved.isEmpty() || !drops.isEmpty())
-                        && entry.writesTo(name -> reserved.contains(name) || !drops.stage(name, log)));
-        return waits ? Verdict.OUT_OF_ORDER : null;
+        boolean waits = basis.pending().overlaps(held)
+                || (!held.isEmpty() && entry.writesTo(held::contains))
+                || (!drops.isEmpty() && entry.writesTo(name -> !drops.stage(name, log)))
+                || !creator.admits(log, entry);
+        return waits ? Verdict.HELD : null;
     }
 
-    private EndingNames.Heard hear(EndingNames ending) {
-        if (ending.aliases() > aliases.version()) {
-            ending.names().forEach(name -> warnedOf.merge(name, ending.aliases(), Math::max));
+    private HoldNames.Held hold(HoldNames hold) {
+        if (hold.version() > version) {
+            hold.names().forEach(name -> heldUntil.merge(name, hold.version(), Math::max));
+            held.addAll(hold.names());
         }
-        return new EndingNames.Heard(shards.all().stream()
+        return new HoldNames.Held(shards.all().stream()
                 .filter(shard -> shard.phase() != OwnedShard.Phase.SEALING)
                 .collect(toMap(shard -> shard.number, shard -> shard.epoch)));
+    }
+
+    /** Only the metadata ends a hold. This tells where that has happened. */
+    private ReleaseNames.Released release(ReleaseNames release) {
+        List<ShardLog> logs = release.version() > version
+                ? List.of()
+                : shards.all().stream()
+                        .flatMap(shard -> Stream.ofNullable(shard.writableLog()))
+                        .toList();
+        return new ReleaseNames.Released(drops.finish(logs, release.version()).stream()
+                .map(ShardLog::shard)
+                .toList());
     }
 
     private Aliases.Page pageFrom(String name) {
@@ -108,22 +131,20 @@ final class AliasFence {
         int rows = 0;
         for (Map.Entry<String, Aliases.Alias> alias : sorted.tailMap(name).entrySet()) {
             if (rows >= Aliases.PAGE_ROWS) {
-                return new Aliases.Page(new Aliases(aliases.version(), part, Set.of()), alias.getKey());
+                return new Aliases.Page(new Aliases(aliases.version(), part), alias.getKey());
             }
             part.put(alias.getKey(), alias.getValue());
             rows += 1 + alias.getValue().former().size();
         }
-        return new Aliases.Page(new Aliases(aliases.version(), part, aliases.ending()), null);
+        return new Aliases.Page(new Aliases(aliases.version(), part), null);
     }
 
     private LastEntries.Found find(LastEntries asked) {
         List<LastEntries.Last> found = new ArrayList<>();
+        boolean waits = asked.current().overlaps(held);
         for (int shard : asked.shards()) {
             ShardLog log = shards.writableLog(shard);
-            // Whoever has reserved a name goes on to ask for the tails, which must cover every write to it.
-            LastEntries.Last last = log == null || log.tail() < reservedFrom.getOrDefault(log, 0L)
-                    ? null
-                    : log.lastEntry(asked.producer());
+            LastEntries.Last last = log == null || waits ? null : log.lastEntry(asked.producer());
             if (last != null) {
                 found.add(last);
             }

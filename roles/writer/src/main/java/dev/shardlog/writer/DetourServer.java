@@ -40,8 +40,11 @@ final class DetourServer {
                 Detour.ForLastEntries.class,
                 detour -> network.call(writerAt(detour.to()).address(), detour.question(), TIMEOUT));
         network.serve(
-                Detour.ForEndingNames.class,
-                detour -> network.call(writerAt(detour.to()).address(), detour.ending(), TIMEOUT));
+                Detour.ForHold.class,
+                detour -> network.call(writerAt(detour.to()).address(), detour.hold(), TIMEOUT));
+        network.serve(
+                Detour.ForRelease.class,
+                detour -> network.call(writerAt(detour.to()).address(), detour.release(), TIMEOUT));
     }
 
     private Member writerAt(Address address) {

@@ -1,58 +1,116 @@
 package dev.shardlog.writer;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.log.ShardLog;
-import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * The drops that some shard may still lack. A write that was logged ahead of its shard's drop would be deleted with the old
- * generation, so the writer logs that drop itself. The copy from the node that finishes the deletion is then a resend.
+ * Logs the drops of the names that are being deleted. A write that was logged ahead of its shard's drop would be deleted with the old
+ * generation, so the drop is staged before the first such write, or else when a gateway asks for it.
  */
 final class DueDrops {
-    /** By scope, and then by shard. They are made when first needed. */
-    private final Map<String, List<Write>> drops = new HashMap<>();
+    /** How many drops one request may stage or make. Its sender asks again. */
+    private static final int MOST_AT_ONCE = 4096;
 
-    private ClusterState state = ClusterState.UNCREATED;
-    private boolean empty = true;
+    private final Loop loop;
+    private final Metadata metadata;
+    private final Map<String, Deletion> deletions = new TreeMap<>();
 
-    void follow(ClusterState latest) {
-        state = latest;
-        empty = latest.values(Names.CLEARING).isEmpty();
-        drops.keySet().removeIf(scope -> !Names.isClearing(latest, Names.nameOf(scope)));
+    DueDrops(Loop loop, Metadata metadata) {
+        this.loop = loop;
+        this.metadata = metadata;
+    }
+
+    void follow(ClusterState state) {
+        deletions
+                .values()
+                .removeIf(deletion -> state.versionOf(Names.CLEARING + deletion.name) != deletion.clearing.version());
+        deletions.values().forEach(deletion -> deletion.stagedBelow.keySet().removeIf(log -> !log.isWritable()));
+        state.values(Names.CLEARING)
+                .forEach((key, clearing) -> deletions.computeIfAbsent(
+                        key.substring(Names.CLEARING.length()), name -> new Deletion(state, name, clearing)));
     }
 
     boolean isEmpty() {
-        return empty;
+        return deletions.isEmpty();
     }
 
     /** Returns whether a write to this name that the log takes next will belong to the name's present generation. */
     boolean stage(String name, ShardLog log) {
-        Stored clearing = state.values().get(Names.CLEARING + name);
-        if (clearing == null) {
-            return true;
+        Deletion deletion = deletions.get(name);
+        return deletion == null || deletion.stage(log);
+    }
+
+    /** Stages the drops that are due by a version of the metadata, and returns the logs that have released them all. */
+    List<ShardLog> finish(List<ShardLog> logs, long version) {
+        List<ShardLog> finished = new ArrayList<>(logs);
+        int work = 0;
+        for (Deletion deletion : deletions.values()) {
+            if (work >= MOST_AT_ONCE) {
+                return List.of();
+            }
+            if (deletion.clearing.version() <= version) {
+                int before = deletion.stagedBelow.size();
+                logs.forEach(deletion::stage);
+                work += deletion.stagedBelow.size() > before ? deletion.shards : 0;
+                finished.removeIf(log -> log.tail() < deletion.stagedBelow.getOrDefault(log, Long.MAX_VALUE));
+            }
         }
-        int ended = Names.of(state, name).generation() - 1;
-        Write drop = drops.computeIfAbsent(
-                        Names.scope(name, ended),
-                        scope -> Drops.of(name, ended, state.shards().size()))
-                .get(log.shard());
-        Entry entry = Entry.of(log.shard(), List.of(drop));
-        entry.number(Drops.producerOf(name, clearing), 1, 0);
-        if (log.holds(entry)) {
-            return true;
+        return finished;
+    }
+
+    private final class Deletion {
+        final String name;
+        final Stored clearing;
+        final int shards;
+
+        /** For each log that has the drop, a position beyond it. */
+        final Map<ShardLog, Long> stagedBelow = new HashMap<>();
+
+        private final int generation;
+
+        /** By shard. They are made when first needed. */
+        private List<Write> drops = List.of();
+
+        Deletion(ClusterState state, String name, Stored clearing) {
+            this.name = name;
+            this.clearing = clearing;
+            this.shards = state.shards().size();
+            this.generation = Names.of(state, name).generation() - 1;
         }
-        // A refusal comes at once. Silence means that the drop has its position, and is not durable yet.
-        List<Verdict> verdicts = new ArrayList<>();
-        log.offer(entry, (place, verdict, position, timestamp) -> verdicts.add(verdict), 0, null);
-        return verdicts.stream().allMatch(Verdict.LOGGED::equals);
+
+        /** A shard may have forgotten the deletion's producer, and then gets the drop under a new one. A second drop ends nothing. */
+        boolean stage(ShardLog log) {
+            if (!stagedBelow.containsKey(log)
+                    && (offer(log, Drops.producerOf(name, clearing))
+                            || offer(log, ProducerId.issue(loop, metadata.nowMicros())))) {
+                stagedBelow.put(log, log.next());
+            }
+            return stagedBelow.containsKey(log);
+        }
+
+        private boolean offer(ShardLog log, ProducerId producer) {
+            if (drops.isEmpty()) {
+                drops = Drops.of(name, generation, shards);
+            }
+            Entry entry = Entry.of(log.shard(), List.of(drops.get(log.shard())));
+            entry.number(producer, 1, 0);
+            if (!log.holds(entry)) {
+                log.offer(entry, (place, verdict, position, timestamp) -> {}, 0, null);
+            }
+            return log.holds(entry);
+        }
     }
 }

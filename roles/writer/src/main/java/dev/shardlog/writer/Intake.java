@@ -53,7 +53,7 @@ final class Intake {
         budget.recountIfShort();
         Reply reply = new Reply(entries.size(), loop.nowNs(), earlyParts, this::hasNews);
         inFlight.addLast(reply);
-        AliasFence.Basis basis = new AliasFence.Basis(append.aliases(), append.settled());
+        AliasFence.Basis basis = new AliasFence.Basis(append.aliases(), append.pending());
         for (int place = 0; place < entries.size(); place++) {
             Entry entry = entries.get(place);
             try {

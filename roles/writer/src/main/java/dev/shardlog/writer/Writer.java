@@ -80,7 +80,7 @@ public final class Writer {
         this.metadata = metadata;
         this.presence = presence;
         this.tuning = tuning;
-        this.aliases = new AliasFence(shards);
+        this.aliases = new AliasFence(loop, metadata, shards);
         this.contacts = new Contacts(loop, network, metadata);
         this.fallback = new Fallback(loop, metadata, backends, shards, contacts);
         this.meters = new Meters(loop, metadata, backend -> fallback.suspects().contains(backend));

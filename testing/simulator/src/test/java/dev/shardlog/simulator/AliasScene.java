@@ -9,22 +9,23 @@ import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.Router;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.documents.mapping.AliasHistory;
+import dev.shardlog.documents.mapping.Holds;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.reader.LogReader;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -92,7 +93,15 @@ final class AliasScene {
 
     /** Returns once every shard's writer knows of the change. */
     void change(Consumer<NameChange> plan) {
-        world.await(fence(commit(plan)));
+        String key = Holds.key(world.random().nextLong(), "admin");
+        Set<String> names = planned(plan).namesToHold();
+        ClusterState held = world.await(admin.metadata().commit(Holds.hold(key, names)));
+        world.await(persist(() ->
+                fencer.hold(new HoldNames(held.version(), names), held.routes().epochs(), deadlineNs())));
+        NameChange change = planned(plan);
+        change.use(new Holds.Hold(key, held.versionOf(key)));
+        ClusterState changed = world.await(admin.metadata().commit(change.command(ProducerId.issue(app))));
+        world.await(persist(() -> fencer.release(changed.version(), deadlineNs())));
     }
 
     /** Frees the name of a deleted index. */
@@ -100,16 +109,14 @@ final class AliasScene {
         world.await(admin.metadata().commit(new Command.Put(Map.of(), Map.of(), List.of(Names.CLEARING + index))));
     }
 
-    private long commit(Consumer<NameChange> plan) {
+    private NameChange planned(Consumer<NameChange> plan) {
         NameChange change = new NameChange(world.await(persist(admin.metadata()::sync)));
         plan.accept(change);
-        ClusterState after = world.await(admin.metadata().commit(change.command(ProducerId.issue(app))));
-        return AliasHistory.storedVersion(after);
+        return change;
     }
 
-    private CompletableFuture<Done> fence(long version) {
-        return persist(() -> fencer.fenceAliases(version, admin.node().nowNs() + 1_000_000_000)
-                .thenApply(fenced -> Done.DONE));
+    private long deadlineNs() {
+        return admin.node().nowNs() + 1_000_000_000;
     }
 
     <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> attempt) {

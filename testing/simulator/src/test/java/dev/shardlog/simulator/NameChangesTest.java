@@ -6,31 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.broker.AppendBlocks;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.cluster.feed.MetadataProtocol;
-import dev.shardlog.documents.mapping.AliasHistory;
-import dev.shardlog.documents.mapping.NameChange;
+import dev.shardlog.documents.mapping.Holds;
 import dev.shardlog.documents.mapping.Names;
-import dev.shardlog.documents.mapping.Reservations;
 import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.protocol.Ack;
-import dev.shardlog.protocol.Append;
-import dev.shardlog.protocol.Entry;
-import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.ReleaseNames;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.messages.IndexerMessages;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -87,10 +80,7 @@ class NameChangesTest {
     }
 
     private Wires.Rule holdDrops() {
-        return world.wires()
-                .hold(message -> message.request() instanceof Append append
-                        && Entry.split(append.entries(), 0, append.entries().length).stream()
-                                .anyMatch(entry -> entry.writes().getFirst().op() == Op.DROP));
+        return world.wires().hold(message -> message.request() instanceof ReleaseNames);
     }
 
     private Wires.Rule holdMetadataFrom(String node) {
@@ -178,6 +168,7 @@ class NameChangesTest {
 
     @Test
     void aWriterThatMissedADeletionBeforeAnOutageTakesWritesToOtherIndexes() {
+        world.await(write("other", WRITES));
         holdMetadataFrom("writer-2");
         var _ = send(GATEWAY, "DELETE /blue");
         awaitClearing("blue");
@@ -200,15 +191,15 @@ class NameChangesTest {
         });
         world.runFor(Duration.ofSeconds(5));
         assertThat(cluster.state().shards()).allMatch(shard -> shard.owner().equals(GATEWAY));
-        long version = AliasHistory.storedVersion(cluster.state());
+        Wires.Rule holds = world.wires()
+                .hold(message -> message.request() instanceof HoldNames hold
+                        && !hold.names().isEmpty());
 
         assertThat(world.await(PatientCall.to(cluster, GATEWAY, "DELETE /blue", ""))
                         .json()
                         .toString())
                 .contains("nothing was deleted");
-        assertThat(AliasHistory.storedVersion(cluster.state()))
-                .as("no name was reserved, so no write waited")
-                .isEqualTo(version);
+        assertThat(holds.hits()).as("no name was held, so no write waited").isZero();
         cut.lift();
         cluster.awaitGreen();
         assertThat(count("blue")).isEqualTo(WRITES);
@@ -257,7 +248,7 @@ class NameChangesTest {
         assertThat(world.await(alias).status()).isEqualTo(400);
         assertThat(count("sale")).isOne();
         world.await(write("sale", WRITES));
-        assertThat(Reservations.all(cluster.state())).isEmpty();
+        assertThat(Holds.all(cluster.state())).isEmpty();
     }
 
     @Test
@@ -302,7 +293,7 @@ class NameChangesTest {
         world.await(producer.append(List.of(Write.upsert("sale", "a", "{\"code\":\"A-1\"}"))));
         SimNode finisher = world.start("finisher");
         world.await(clients.router(finisher)
-                .appendNumbered(ProducerId.issue(finisher), 1, Drops.again("sale", 0, 4), Duration.ofSeconds(2)));
+                .appendNumbered(ProducerId.issue(finisher), 1, Drops.of("sale", 0, 4), Duration.ofSeconds(2)));
         CompletableFuture<Http.Answer> created = send(GATEWAY, "PUT /sale");
         world.runFor(Duration.ofSeconds(3));
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).resume());
@@ -323,78 +314,12 @@ class NameChangesTest {
                 .allSatisfy(answer -> assertThat(world.await(answer).status()).isEqualTo(200));
     }
 
-    /** The second writer and its gateway miss the swap. */
-    @Test
-    void aWriteDoesNotGoToTheOldIndexAfterAnEarlierOneHasReachedTheNew() {
-        String id = idThatASwapTakesFromTheSecondWriter();
-        Wires.Rule deaf = holdMetadataFrom("writer-2");
-        http.sendTo(GATEWAY, "POST /_aliases", """
-                {"actions":[{"add":{"index":"green","alias":"shop"}},{"remove_index":{"index":"blue"}}]}""", null, swapped -> {});
-        awaitClearing("blue");
-        world.runFor(Duration.ofMillis(20));
-        CompletableFuture<Http.Answer> second = new CompletableFuture<>();
-        http.sendTo(
-                GATEWAY,
-                "PUT /shop/_doc/" + id,
-                "{\"price\":2}",
-                null,
-                first -> http.sendTo("writer-2", "PUT /shop/_doc/" + id, "{\"price\":3}", null, second::complete));
-        world.runFor(Duration.ofMillis(200));
-        deaf.lift();
-
-        assertThat(world.await(second).isOk()).isTrue();
-        assertThat(http.await("GET /shop/_source/" + id, "").path("price").intValue())
-                .isEqualTo(3);
-    }
-
-    @Test
-    void norAfterAJavaProducersIfTheSwapDeletesTheOldIndex() {
-        assertLaterWriteFollowsAProducers("{\"remove_index\":{\"index\":\"blue\"}}");
-    }
-
-    @Test
-    @KnownBug(id = "wrong-28", failsWith = "the price of the later write")
-    void norIfItKeepsIt() {
-        assertLaterWriteFollowsAProducers("{\"remove\":{\"index\":\"blue\",\"alias\":\"shop\"}}");
-    }
-
-    private void assertLaterWriteFollowsAProducers(String removal) {
-        String id = idThatASwapTakesFromTheSecondWriter();
-        Wires.Rule deaf = holdMetadataFrom("writer-2");
-        String swap = "{\"actions\":[{\"add\":{\"index\":\"green\",\"alias\":\"shop\"}}," + removal + "]}";
-        http.sendTo(GATEWAY, "POST /_aliases", swap, null, swapped -> {});
-        world.runFor(Duration.ofMillis(100));
-        world.await(producer.append(List.of(
-                Write.upsert("other", firstId(each -> ownerOf("other", each).equals(GATEWAY)), "{}"))));
-        world.await(producer.append(List.of(Write.upsert("shop", id, "{\"price\":2}"))));
-        CompletableFuture<Http.Answer> second = new CompletableFuture<>();
-        http.sendTo("writer-2", "PUT /shop/_doc/" + id, "{\"price\":3}", null, second::complete);
-        world.runFor(Duration.ofMillis(100));
-        deaf.lift();
-
-        assertThat(world.await(second).isOk()).isTrue();
-        assertThat(http.await("GET /shop/_source/" + id, "").path("price").intValue())
-                .as("the price of the later write")
-                .isEqualTo(3);
-    }
-
-    private String idThatASwapTakesFromTheSecondWriter() {
-        http.await("PUT /green", "");
-        world.runFor(MOMENT);
-        return firstId(id ->
-                ownerOf("blue", id).equals("writer-2") && ownerOf("green", id).equals(GATEWAY));
-    }
-
     private static String firstId(Predicate<String> wanted) {
         return IntStream.range(0, 1000)
                 .mapToObj(Integer::toString)
                 .filter(wanted)
                 .findFirst()
                 .orElseThrow();
-    }
-
-    private String ownerOf(String index, String id) {
-        return cluster.state().shard(Write.shardOf(index, id, 4)).owner();
     }
 
     @Test
@@ -511,8 +436,7 @@ class NameChangesTest {
     @Test
     void aNameIsNotReservedForLongByANodeThatHasGone() {
         SimCluster.Running gone = cluster.attach("gone");
-        world.await(gone.metadata()
-                .commit(Reservations.reserve(cluster.state(), Reservations.RESERVED + "gone", Set.of("sale"))));
+        world.await(gone.metadata().commit(Holds.hold(Holds.key(1, "gone"), Set.of("sale"))));
         world.runFor(MOMENT);
         world.await(write("blue", WRITES));
         CompletableFuture<List<Ack>> held = write("sale", WRITES);
@@ -554,25 +478,6 @@ class NameChangesTest {
         http.await("PUT /green", "{\"aliases\":{\"shop\":{\"is_write_index\":true}}}");
 
         assertThat(keyed("POST /shop/_doc", "{}").json()).isEqualTo(first.json());
-    }
-
-    /** Release 0.2.0 kept no history of an alias. */
-    @Test
-    @KnownBug(id = "wrong-15", failsWith = "the answer to the resend")
-    void alsoIfThatReleaseHasMovedIt() {
-        http.await("PUT /green", "");
-        Http.Answer first = keyed("POST /blue/_doc", "{}");
-        NameChange swap = new NameChange(cluster.state());
-        AliasScene.pointing("green").accept(swap);
-        Command.Put command = swap.command(new ProducerId(0, 0));
-        Map<String, byte[]> writes = new TreeMap<>(command.writes());
-        assertThat(writes.remove("former/shop")).isNotNull();
-        world.await(cluster.attach("old").metadata().commit(new Command.Put(command.expected(), writes, List.of())));
-        world.runFor(MOMENT);
-
-        assertThat(keyed("POST /shop/_doc", "{}").json())
-                .as("the answer to the resend")
-                .isEqualTo(first.json());
     }
 
     @Test

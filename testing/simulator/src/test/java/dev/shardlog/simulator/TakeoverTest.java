@@ -12,6 +12,7 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
@@ -177,8 +178,9 @@ class TakeoverTest {
         scene.cluster.node(at.heir()).pause();
         confirmations.lift();
         scene.runMillis(2);
-        CompletableFuture<LastEntries.Found> found =
-                scene.app.network().call(World.addressOf(at.heir()), new LastEntries(call.producer, List.of(0)), HOLD);
+        CompletableFuture<LastEntries.Found> found = scene.app
+                .network()
+                .call(World.addressOf(at.heir()), new LastEntries(call.producer, List.of(0), UsedNames.NONE), HOLD);
         scene.runMillis(2);
         scene.cluster.node(at.heir()).resume();
 

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.documents.mapping.Holds;
 import dev.shardlog.documents.mapping.Names;
-import dev.shardlog.documents.mapping.Reservations;
 import dev.shardlog.protocol.Ack;
-import dev.shardlog.protocol.EndingNames;
+import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
@@ -74,8 +74,8 @@ class UnheardDeletionTest {
 
     private Wires.Rule holdWarning(boolean answer) {
         Wires.Rule held = world.wires()
-                .hold(message -> message.request() instanceof EndingNames ending
-                        && !ending.names().isEmpty()
+                .hold(message -> message.request() instanceof HoldNames hold
+                        && !hold.names().isEmpty()
                         && message.answer() == answer);
         world.runUntil(Duration.ofSeconds(1), "the warning", () -> held.hits() > 0);
         return held;
@@ -199,8 +199,8 @@ class UnheardDeletionTest {
     void aDeletionThatAnotherOvertakesHalfWayLeavesTheNextIndex() {
         CompletableFuture<Http.Answer> slow = ask("DELETE /shop", "");
         Wires.Rule held = world.wires()
-                .hold(message -> message.request() instanceof EndingNames
-                        && message.from().equals("indexer-1"));
+                .hold(message ->
+                        message.request() instanceof HoldNames && message.from().equals("indexer-1"));
         world.runUntil(Duration.ofSeconds(1), "the first step", () -> held.hits() > 0);
         assertThat(world.await(PatientCall.to(cluster, WRITER, "DELETE /shop", ""))
                         .status())
@@ -215,11 +215,10 @@ class UnheardDeletionTest {
     }
 
     @Test
-    void theReservationOfANodeThatHasGoneDoesNotHoldUpTheNextIndex() {
+    void theHoldOfANodeThatHasGoneDoesNotHoldUpTheNextIndex() {
         SimCluster.Running gone = cluster.attach("gone");
         world.runFor(Duration.ofSeconds(1));
-        world.await(gone.metadata()
-                .commit(Reservations.reserve(cluster.state(), Reservations.RESERVED + "gone", Set.of("shop"))));
+        world.await(gone.metadata().commit(Holds.hold(Holds.key(1, "gone"), Set.of("shop"))));
         http.await("DELETE /shop", "");
         CompletableFuture<List<Ack>> acks = write("shop");
         world.runFor(Duration.ofSeconds(1));

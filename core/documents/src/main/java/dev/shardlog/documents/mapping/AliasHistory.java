@@ -1,7 +1,5 @@
 package dev.shardlog.documents.mapping;
 
-import static java.util.stream.Collectors.toCollection;
-
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.feed.MetadataProtocol;
@@ -9,9 +7,7 @@ import dev.shardlog.protocol.Aliases;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,15 +51,9 @@ public final class AliasHistory {
         long version = storedVersion(state);
         if (known == null || known.version() < version) {
             Map<String, Aliases.Alias> byName = byName(state);
-            known = new Aliases(byName.isEmpty() ? version : Math.max(version, UNVERSIONED), byName, ending(state));
+            known = new Aliases(byName.isEmpty() ? version : Math.max(version, UNVERSIONED), byName);
         }
         return known;
-    }
-
-    private static Set<String> ending(ClusterState state) {
-        return state.values(Names.CLEARING).keySet().stream()
-                .map(key -> key.substring(Names.CLEARING.length()))
-                .collect(toCollection(TreeSet::new));
     }
 
     private static Map<String, Aliases.Alias> byName(ClusterState state) {
@@ -98,6 +88,15 @@ public final class AliasHistory {
     /** Whether the aliases have had a new version since this version of the metadata. */
     public static boolean hasChangedSince(ClusterState state, long metadataVersion) {
         return state.versionOf(VERSION) > metadataVersion;
+    }
+
+    /** Whether a name may have been an alias before its history begins, as under 0.2.0, which kept none. */
+    public static boolean mayPredate(ClusterState state, String name) {
+        List<Target> past = pastOf(state, name).targets();
+        if (past.isEmpty()) {
+            return Names.isAlias(state, name) || Names.of(state, name).generation() > 0;
+        }
+        return !name.equals(past.getLast().index()) || past.getLast().generation() > 0;
     }
 
     /** Adds the next version to a command that takes the names' turn. */

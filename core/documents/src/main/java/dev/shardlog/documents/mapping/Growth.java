@@ -6,6 +6,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.runtime.Wire;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,6 +132,9 @@ public final class Growth {
     }
 
     public Command.Put command() {
+        if (newIndexes > 0 && after().lacks(Shortages.Kind.INDEXES)) {
+            writes.put(Creations.COMPLETE, Wire.encode(false));
+        }
         if (newWeight > 0) {
             writes.put(Mappings.TURN, new byte[0]);
             // Far from the limit, indexes grow side by side.

@@ -1,5 +1,6 @@
 package dev.shardlog.documents.mapping;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import dev.shardlog.cluster.ClusterState;
@@ -10,6 +11,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,8 +109,31 @@ public final class NameChange {
         return allIndexes != null || !freeNames().isEmpty();
     }
 
-    public Reservations.Claim claim() {
-        return new Reservations.Claim(freeNames(), new TreeSet<>(deleted));
+    public Set<String> deleted() {
+        return Collections.unmodifiableSet(deleted);
+    }
+
+    /** What every writer has to {@linkplain Holds hold} before it is committed: each redirected name, and the index that takes its writes now. */
+    public Set<String> namesToHold() {
+        Set<String> names = redirected();
+        for (String name : List.copyOf(names)) {
+            names.add(requireNonNullElse(
+                    Names.writeIndex(name, Names.of(state, name).targets()), name));
+        }
+        return names;
+    }
+
+    /** The names whose writes it sends to another index, or to another generation. */
+    private Set<String> redirected() {
+        Set<String> names = new TreeSet<>(deleted);
+        aliases.forEach((name, targets) -> {
+            if (!Objects.equals(
+                    Names.writeIndex(name, Names.of(state, name).targets()),
+                    Names.writeIndex(name, List.copyOf(targets.values())))) {
+                names.add(name);
+            }
+        });
+        return names;
     }
 
     /** The names that it gives to aliases, and that are neither index nor alias yet. */
@@ -122,15 +147,10 @@ public final class NameChange {
         return !Names.isAlias(state, name) && !Names.isIndex(state, name);
     }
 
-    /** Makes the command end this reservation, and conflict if it has ended before. */
-    public void use(Reservations.Reservation reservation) {
-        expected.put(reservation.key(), reservation.version());
-        removals.add(reservation.key());
-    }
-
-    /** False if it only creates an index, which no writer has to know of. */
-    public boolean redirects() {
-        return created.isEmpty() || !aliases.isEmpty();
+    /** Makes the command end this hold, and conflict if it has ended before. */
+    public void use(Holds.Hold hold) {
+        expected.put(hold.key(), hold.version());
+        removals.add(hold.key());
     }
 
     /** One short line for the history, or none if it deletes no index and touches no alias. */
@@ -229,8 +249,8 @@ public final class NameChange {
         if (state.values(Names.NAMES).size() + newNames > Names.MAX_NAMES) {
             throw Failure.invalid(Names.FULL);
         }
-        // Those of other requests, whose nodes may have gone, would hold up the writes to the next index of that name.
-        removals.addAll(Reservations.keysOf(state, deleted));
+        // The holds of other requests, whose nodes may have gone, would keep writes to these names waiting.
+        removals.addAll(Holds.keysOf(state, redirected()));
         Names.takeTurn(state, expected, writes);
         return new Command.Put(expected, writes, List.copyOf(removals));
     }

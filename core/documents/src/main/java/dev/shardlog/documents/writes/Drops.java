@@ -19,11 +19,9 @@ import java.util.regex.Pattern;
 public final class Drops {
     private static final Pattern DOC = Pattern.compile("\\{\"generation\":([0-9]{1,9})}");
 
-    private static final String AGAIN = "again-";
-
     private Drops() {}
 
-    /** The producer of the drops of a name that {@linkplain Names#isClearing is clearing}. Whoever logs one uses it, so each is logged once. */
+    /** The producer of the drops of a name that {@linkplain Names#isClearing is clearing}. Every owner of a shard uses it, so each is logged once. */
     public static ProducerId producerOf(String name, Stored clearing) {
         ProducerId dropper = Wire.decode(clearing.bytes(), ProducerId.class);
         return dropper.derived(dropper.issuedMicros(), dropper.nonce() + name.hashCode());
@@ -31,23 +29,11 @@ public final class Drops {
 
     /** By shard. A write finds its shard by its id, so each takes the lowest number that leads to its own. */
     public static List<Write> of(String name, int generation, int shards) {
-        return of(name, generation, shards, "");
-    }
 
-    /** The same, to be sent under another producer. One that follows its shard's first ends nothing. */
-    public static List<Write> again(String name, int generation, int shards) {
-        return of(name, generation, shards, AGAIN);
-    }
-
-    public static boolean mayBeRepeated(Write drop) {
-        return drop.id().startsWith(AGAIN);
-    }
-
-    private static List<Write> of(String name, int generation, int shards, String idPrefix) {
         byte[] doc = ("{\"generation\":" + generation + "}").getBytes(UTF_8);
         Map<Integer, Write> byShard = new TreeMap<>();
         for (int id = 0; byShard.size() < shards; id++) {
-            Write drop = Write.of(Op.DROP, name, idPrefix + id, doc);
+            Write drop = Write.of(Op.DROP, name, Integer.toString(id), doc);
             byShard.putIfAbsent(drop.shard(shards), drop);
         }
         return List.copyOf(byShard.values());

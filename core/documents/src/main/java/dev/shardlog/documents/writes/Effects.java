@@ -55,6 +55,28 @@ public final class Effects {
                 || !Proposal.missing(mapping, doc, LogRecord.LATEST_RULES).isEmpty();
     }
 
+    /** Whether a write makes its index, if that is missing. */
+    public static boolean createsIndex(Write write) {
+        return createsIndex(write, false);
+    }
+
+    private static boolean createsIndex(Write write, boolean validIndex) {
+        try {
+            return write.op().isForDocument()
+                    && Flaws.of(write, validIndex) == null
+                    && !keepsIndexAbsent(write, Conditions.of(write));
+        } catch (Failure rejectedInItsTurn) {
+            return false;
+        }
+    }
+
+    private static boolean keepsIndexAbsent(Write write, @Nullable Conditions conditions) {
+        return write.op() == Op.DELETE
+                && conditions != null
+                && conditions.has(Conditions.KEEP_ABSENT)
+                && !conditions.has(Conditions.OR_CREATE);
+    }
+
     public ShardEffects of(Notes notes) {
         return new ShardEffects(notes);
     }
@@ -74,7 +96,7 @@ public final class Effects {
         }
 
         boolean keepsIndexAbsent() {
-            return write().op() == Op.DELETE && has(Conditions.KEEP_ABSENT) && !has(Conditions.OR_CREATE);
+            return Effects.keepsIndexAbsent(write(), conditions);
         }
 
         boolean givesWholeDocument(@Nullable StoredDocument old) {
@@ -294,10 +316,7 @@ public final class Effects {
                     break;
                 }
                 String scope = notes.scopeOf(write.index());
-                if (scope == null
-                        || !write.op().isForDocument()
-                        || Flaws.of(write, true) != null
-                        || !needsIndex(record)) {
+                if (scope == null || !createsIndex(write, true)) {
                     continue;
                 }
                 Mapping mapping = mappings.find(state, scope);
@@ -323,14 +342,6 @@ public final class Effects {
             }
             lacking.forEach(kind ->
                     all.refuse(kind, notes.shard(), from, records.getLast().position() + 1));
-        }
-
-        private static boolean needsIndex(LogRecord record) {
-            try {
-                return !Turn.of(record).keepsIndexAbsent();
-            } catch (Failure rejectedInItsTurn) {
-                return false;
-            }
         }
 
         /** Whether a later write gives a whole document, whatever those before it do. */

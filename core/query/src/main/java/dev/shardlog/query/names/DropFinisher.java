@@ -1,21 +1,13 @@
 package dev.shardlog.query.names;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
-import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
-import dev.shardlog.documents.writes.Drops;
-import dev.shardlog.protocol.Ack;
-import dev.shardlog.protocol.EndingNames;
 import dev.shardlog.protocol.Limits;
-import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,12 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finishes deletions: it fences the writes that were meant for the old index, logs a drop in every shard, and then retires the old mapping. The node that began one does
- * this at once. Every other node's gateway steps in if it lingers, so a crash cannot leave a name half deleted.
+ * Finishes deletions: it has every shard's writer log the drop, and then retires the old mapping. The node that began one does this at
+ * once. Every other node's gateway steps in if it lingers, so a crash cannot leave a name half deleted.
  */
 final class DropFinisher {
     private static final Duration PATROL = Duration.ofSeconds(3);
-    private static final Duration APPEND_PATIENCE = Duration.ofSeconds(2);
     private static final int SWEPT_CHARS = 1 << 19;
 
     private final Access access;
@@ -42,7 +33,7 @@ final class DropFinisher {
     private final Map<String, CompletableFuture<Done>> running = new HashMap<>();
     private final long startedNs;
     private Set<String> seenBefore = Set.of();
-    private long fencedVersion;
+    private final Map<Long, CompletableFuture<?>> releases = new HashMap<>();
 
     DropFinisher(Access access, IndexClient.Log log) {
         this.access = access;
@@ -74,13 +65,8 @@ final class DropFinisher {
         String scope = Names.scope(name, generation);
         CompletableFuture<Done> attempt = running.get(scope);
         if (attempt == null) {
-            attempt = fence(state)
-                    .thenCompose(fenced -> drop(
-                            Drops.producerOf(name, clearing),
-                            name,
-                            generation,
-                            state.shards().size()))
-                    .thenCompose(acks -> access.metadata
+            attempt = release(clearing.version())
+                    .thenCompose(dropped -> access.metadata
                             .commit(finish(name, scope, clearing.version()))
                             .exceptionally(Access::retryConflict))
                     .thenApply(finished -> Done.DONE);
@@ -90,46 +76,15 @@ final class DropFinisher {
         return attempt;
     }
 
-    /** One attempt to see that no shard logs writes by aliases older than this state's. */
-    CompletableFuture<Done> fence(ClusterState state) {
-        long version = AliasHistory.storedVersion(state);
-        if (version <= fencedVersion) {
-            return Done.now();
+    /** One attempt to see every shard finish the changes up to a version of the metadata. The names of one change share it. */
+    CompletableFuture<?> release(long version) {
+        CompletableFuture<?> attempt = releases.get(version);
+        if (attempt == null) {
+            attempt = log.release(version, access.loop.nowNs() + NameHolder.WRITERS_TIMEOUT.toNanos());
+            releases.put(version, attempt);
+            access.loop.after(attempt, () -> releases.remove(version));
         }
-        return log.fenceAliases(version, deadlineNs()).thenApply(fenced -> {
-            fencedVersion = Math.max(fencedVersion, version);
-            return Done.DONE;
-        });
-    }
-
-    /**
-     * One attempt to tell this to everyone who can log a write and may not know this state. A writer that nobody reaches cannot be told
-     * from one that is dead, and takes writes until an heir has sealed it.
-     */
-    CompletableFuture<Done> warn(EndingNames ending, ClusterState state) {
-        return log.warn(ending, state.routes().epochs(), deadlineNs()).handle((heard, error) -> {
-            if (error != null) {
-                throw Failure.retryable(
-                        "nothing was deleted or changed, because some shard's writer cannot be told to stop writing to the index: "
-                                + Failure.of(error).getMessage());
-            }
-            return Done.DONE;
-        });
-    }
-
-    private long deadlineNs() {
-        return access.loop.nowNs() + APPEND_PATIENCE.toNanos();
-    }
-
-    /** All nodes send the drops as the same request, so that each is logged once. If a shard has forgotten that, they are sent anew. */
-    private CompletableFuture<List<Ack>> drop(ProducerId dropper, String name, int generation, int shards) {
-        return log.append(dropper, Drops.of(name, generation, shards), deadlineNs())
-                .exceptionallyCompose(error -> Failure.of(error).isTransient()
-                        ? failedFuture(error)
-                        : log.append(
-                                ProducerId.issue(access.loop, access.metadata.nowMicros()),
-                                Drops.again(name, generation, shards),
-                                deadlineNs()));
+        return attempt;
     }
 
     /** The mapping outlives every idempotency key, so that a replica which replays a write finds the same outcome. */

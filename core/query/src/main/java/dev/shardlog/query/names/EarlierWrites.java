@@ -6,10 +6,8 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.writes.DocumentWalker;
-import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
-import dev.shardlog.protocol.Write;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Done;
@@ -50,16 +48,12 @@ final class EarlierWrites {
         this.log = log;
     }
 
-    /** Completes once every write to this index that was acknowledged before the call has been applied somewhere. */
-    CompletableFuture<Done> await(String index) {
-        return await(index, record -> true);
-    }
-
-    /** The same, for the writes that could give an index one of these fields, or widen one. */
+    /** Completes once the writes that were acknowledged before the call, and could make or widen one of these fields, have been applied somewhere. */
     CompletableFuture<Done> awaitFields(Mapping mapping, Set<String> paths) {
         return await(mapping.name(), record -> {
             try {
-                return record.write().op() != Op.DELETE
+                return record.write().op().isForDocument()
+                        && record.write().op() != Op.DELETE
                         && !Collections.disjoint(
                                 DocumentWalker.check(mapping, record.write().doc(), record.rules())
                                         .keySet(),
@@ -81,7 +75,7 @@ final class EarlierWrites {
         return result;
     }
 
-    /** Reads what no snapshot covers, one page at a time, and completes the result if that has no write to the index. */
+    /** Reads what no snapshot covers, one page at a time, and completes the result if that has no write that matters. */
     private final class Scan {
         private final ClusterState state = access.metadata.state();
         private final String index;
@@ -100,7 +94,7 @@ final class EarlierWrites {
             long records = state.shardNumbers().stream()
                     .mapToLong(shard -> Math.max(0, Access.tailIn(tails, shard) - covered(shard)))
                     .sum();
-            return records > MOST_RECORDS ? completedFuture(false) : read(0, covered(0), false);
+            return records > MOST_RECORDS ? completedFuture(false) : read(0, covered(0));
         }
 
         private long covered(int shard) {
@@ -110,8 +104,7 @@ final class EarlierWrites {
                     .reduce(state.shard(shard).chain().head(), Math::max);
         }
 
-        /** @param written whether the shard has a write to the index before {@code from}, and no drop since */
-        private CompletableFuture<Boolean> read(int shard, long from, boolean written) {
+        private CompletableFuture<Boolean> read(int shard, long from) {
             if (result.isDone()) {
                 return completedFuture(false);
             }
@@ -120,27 +113,20 @@ final class EarlierWrites {
                         .thenCompose(turn -> Done.now()
                                 .thenCompose(ready ->
                                         result.isDone() ? completedFuture(List.<LogRecord>of()) : log.read(shard, from))
-                                .thenApply(page -> new Page(page.size(), isWritten(page, written)))
+                                .thenApply(page -> new Page(page.size(), isWritten(page)))
                                 .whenComplete((page, error) -> turn.release()))
-                        .thenComposeAsync(page -> read(shard, from + page.records(), page.written()), access.loop);
+                        .thenComposeAsync(
+                                page -> page.written() ? completedFuture(false) : read(shard, from + page.records()),
+                                access.loop);
             }
-            if (written || shard + 1 == state.shards().size()) {
-                return completedFuture(!written && result.complete(Done.DONE));
+            if (shard + 1 == state.shards().size()) {
+                return completedFuture(result.complete(Done.DONE));
             }
-            return completedFuture(shard + 1).thenComposeAsync(next -> read(next, covered(next), false), access.loop);
+            return completedFuture(shard + 1).thenComposeAsync(next -> read(next, covered(next)), access.loop);
         }
 
-        private boolean isWritten(List<LogRecord> page, boolean before) {
-            boolean written = before;
-            for (LogRecord record : page) {
-                Write write = record.write();
-                if (write.index().equals(index)) {
-                    written = write.op() == Op.DROP
-                            ? written && Drops.mayBeRepeated(write)
-                            : written || matters.test(record);
-                }
-            }
-            return written;
+        private boolean isWritten(List<LogRecord> page) {
+            return page.stream().anyMatch(record -> record.write().index().equals(index) && matters.test(record));
         }
     }
 }

@@ -12,12 +12,9 @@ import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
-import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
-import dev.shardlog.protocol.EndingNames;
+import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LogRecord;
-import dev.shardlog.protocol.ProducerId;
-import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.reads.DocumentClient;
@@ -46,14 +43,12 @@ import tools.jackson.databind.node.ObjectNode;
 public final class IndexClient {
     /** The way to the writers and the log. A call with a deadline fails transiently at it. */
     public interface Log {
-        /** Logs the only request of a producer. */
-        CompletableFuture<List<Ack>> append(ProducerId producer, List<Write> drops, long deadlineNs);
-
-        /** Completes once no shard can log a new write by aliases older than {@code version}. */
-        CompletableFuture<?> fenceAliases(long version, long deadlineNs);
 
         /** Completes once each shard's owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
-        CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs);
+        CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs);
+
+        /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. */
+        CompletableFuture<?> release(long version, long deadlineNs);
 
         /** One page of a shard, from a position below its tail. */
         CompletableFuture<List<LogRecord>> read(int shard, long from);
@@ -74,7 +69,7 @@ public final class IndexClient {
     public IndexClient(DocumentClient documents, Log log) {
         this(
                 documents,
-                new NameChanger(documents, new DropFinisher(documents.access, log)),
+                new NameChanger(documents, log),
                 new EarlierWrites(documents, log),
                 Principal.CLUSTER,
                 documents.access.metadata::commit);
@@ -111,8 +106,8 @@ public final class IndexClient {
                     Map<String, Field> fields = parseFields(json);
                     Map<String, Names.Target> targets = AliasJson.parseAll(index, aliases);
                     return access.read(state -> Names.isIndex(state, index) || Names.isAlias(state, index))
-                            .thenCompose(taken -> taken ? Done.now() : earlier.await(index))
-                            .thenCompose(applied -> changer.changeOnceApplied(committer, change -> {
+                            .thenCompose(taken -> taken ? Done.now() : documents.awaitIndexes())
+                            .thenCompose(applied -> changer.change(committer, change -> {
                                 change.create(access.mappings, index, fields);
                                 targets.forEach((alias, target) -> join(change, alias, target));
                             }));
@@ -142,8 +137,7 @@ public final class IndexClient {
     /** {@code DELETE /INDEX}. A write acknowledged before the call is deleted, and one sent after it starts anew. */
     public CompletableFuture<JsonReply> delete(String list, boolean evenIfAbsent) {
         return access.read(state -> plainNames(list).stream().allMatch(index -> Names.isIndex(state, index)))
-                // An acknowledged write creates its index only when it is applied.
-                .thenCompose(known -> known ? Done.now() : documents.awaitApplied())
+                .thenCompose(known -> known ? Done.now() : documents.awaitIndexes())
                 .thenCompose(ready -> changer.change(
                         committer,
                         change -> plainNames(list).stream()
@@ -180,14 +174,12 @@ public final class IndexClient {
         });
     }
 
-    /** An acknowledged write creates its index only when it is applied, so it waits for that before it says that one is missing. */
     private <T> CompletableFuture<T> read(String expression, BiFunction<ClusterState, List<Mapping>, T> answer) {
         return access.read(expression, answer).exceptionallyCompose(error -> {
             if (Failure.of(error).kind() != Failure.Kind.NOT_FOUND) {
                 return failedFuture(error);
             }
-            return (expression.contains(",") ? documents.awaitApplied() : earlier.await(expression))
-                    .thenCompose(applied -> access.read(expression, answer));
+            return documents.awaitIndexes().thenCompose(applied -> access.read(expression, answer));
         });
     }
 
@@ -241,11 +233,11 @@ public final class IndexClient {
                 });
     }
 
-    /** An acknowledged write may be about to make the index, or to make or widen one of these fields. */
+    /** An acknowledged write may be about to make or widen one of these fields. */
     private CompletableFuture<Done> awaitFields(ClusterState state, String index, Set<String> paths) {
         Mapping mapping = access.mappings.find(state, Names.presentScope(state, index));
         if (mapping == null) {
-            return earlier.await(index);
+            return documents.awaitIndexes();
         }
         boolean settled = paths.stream()
                 .allMatch(
@@ -332,7 +324,7 @@ public final class IndexClient {
     }
 
     private CompletableFuture<JsonReply> acknowledged(Consumer<NameChange> plan) {
-        return changer.changeOnceApplied(committer, plan).thenApply(done -> JsonReply.of(200, acknowledgement()));
+        return changer.change(committer, plan).thenApply(done -> JsonReply.of(200, acknowledgement()));
     }
 
     private static ObjectNode acknowledgement() {

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
-import dev.shardlog.documents.mapping.Reservations.Claim;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.query.routing.Access;
@@ -15,11 +15,13 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Carries out a request that changes indexes or aliases, at most once. It lives on a loop. */
+/** Carries out a request that changes indexes or aliases, at most once: it holds the names, commits, and releases them. It lives on a loop. */
 final class NameChanger {
     /** @param outcome known by now, and no conflict */
     private record Commit(NameChange change, Command.Put command, CompletableFuture<ClusterState> outcome) {}
@@ -28,24 +30,22 @@ final class NameChanger {
     private final DocumentClient documents;
     private final DropFinisher finisher;
     private final NameTurns turns;
-    private final NameReserver reserver;
+    private final NameHolder holder;
 
-    NameChanger(DocumentClient documents, DropFinisher finisher) {
+    NameChanger(DocumentClient documents, IndexClient.Log log) {
         this.access = documents.access;
         this.documents = documents;
-        this.finisher = finisher;
+        this.finisher = new DropFinisher(access, log);
         this.turns = new NameTurns(access);
-        this.reserver = new NameReserver(documents, finisher, turns);
+        this.holder = new NameHolder(access, log);
+        new CreationCheck(documents).start();
     }
 
-    /**
-     * An acknowledged write creates its index only when it is applied. So a plan that misses an index, has a pattern, or gives an alias a
-     * name that seems free, waits for that, and fails if it waits in vain. No name is reserved yet, so its writes go on meanwhile.
-     */
-    CompletableFuture<Done> changeOnceApplied(IndexClient.Committer by, Consumer<NameChange> plan) {
-        return access.read(state -> mayMeetNewIndex(plan, state))
-                .thenCompose(wait -> wait ? documents.awaitApplied() : Done.now())
-                .thenCompose(ready -> change(by, plan));
+    /** A plan that misses an index, has a pattern, or gives an alias a name that seems free, needs {@link DocumentClient#awaitIndexes every index}. */
+    CompletableFuture<Done> change(IndexClient.Committer by, Consumer<NameChange> plan) {
+        return access.read(state -> !Creations.areComplete(state) && mayMeetNewIndex(plan, state))
+                .thenCompose(wait -> wait ? documents.awaitIndexes() : Done.now())
+                .thenCompose(ready -> carryOut(by, plan));
     }
 
     private static boolean mayMeetNewIndex(Consumer<NameChange> plan, ClusterState state) {
@@ -57,20 +57,21 @@ final class NameChanger {
     }
 
     /** It plans again only after a commit is known to have lost. One whose outcome is unknown ends the request. */
-    CompletableFuture<Done> change(IndexClient.Committer by, Consumer<NameChange> plan) {
+    private CompletableFuture<Done> carryOut(IndexClient.Committer by, Consumer<NameChange> plan) {
         Consumer<NameChange> pinned = pinned(plan);
         return access.persist(() -> access.metadata.sync().thenCompose(state -> attempt(by, pinned, state)))
-                .exceptionallyCompose(this::refuse)
+                .exceptionallyCompose(NameChanger::refuse)
                 .thenCompose(commit -> commit.outcome()
-                        .thenCompose(
-                                state -> commit.change().redirects() ? complete(commit.command(), state) : Done.now()));
+                        .thenCompose(state -> commit.change().namesToHold().isEmpty()
+                                ? Done.now()
+                                : release(commit.command(), state)));
     }
 
     /** However often it is made again, it deletes only the indexes that it first found, and none that has taken their name since. */
     private static Consumer<NameChange> pinned(Consumer<NameChange> plan) {
         Map<String, String> scopes = new HashMap<>();
         return plan.andThen(change -> {
-            for (String name : change.claim().deleted()) {
+            for (String name : change.deleted()) {
                 String scope = Names.presentScope(change.before(), name);
                 if (!scopes.computeIfAbsent(name, first -> scope).equals(scope)) {
                     throw Failure.conflict("nothing was changed, because another request has deleted [" + name
@@ -89,27 +90,28 @@ final class NameChanger {
 
     private CompletableFuture<Commit> attempt(IndexClient.Committer by, Consumer<NameChange> plan, ClusterState state) {
         NameChange first = planned(plan, state);
-        Claim claim = first.claim();
-        if (claim.equals(Claim.NONE)) {
-            return commitInTurn(by, plan, claim);
+        Set<String> names = first.namesToHold();
+        if (names.isEmpty()) {
+            return commitInTurn(by, plan, names);
         }
         // What would be refused anyway holds up no write.
         var _ = first.command(new ProducerId(0, 0));
-        return reserver.whileReserved(
-                claim,
-                reservation -> access.persist(() -> access.metadata
+        return holder.whileHeld(
+                names,
+                hold -> access.persist(() -> access.metadata
                         .sync()
-                        .thenCompose(settled -> reservation.standsIn(settled)
-                                        && claim.covers(planned(plan, settled).claim())
-                                ? commitInTurn(by, plan.andThen(change -> change.use(reservation)), claim)
+                        .thenCompose(settled -> hold.standsIn(settled)
+                                        && names.containsAll(
+                                                planned(plan, settled).namesToHold())
+                                ? commitInTurn(by, plan.andThen(change -> change.use(hold)), names)
                                 : attempt(by, plan, settled))));
     }
 
     private CompletableFuture<Commit> commitInTurn(
-            IndexClient.Committer by, Consumer<NameChange> plan, Claim reserved) {
+            IndexClient.Committer by, Consumer<NameChange> plan, Set<String> held) {
         return turns.take(latest -> {
             NameChange change = planned(plan, latest);
-            if (!reserved.covers(change.claim())) {
+            if (!held.containsAll(change.namesToHold())) {
                 throw Failure.retryable("a name in the change has just come to mean something else");
             }
             return commit(by, change);
@@ -132,26 +134,27 @@ final class NameChanger {
         });
     }
 
-    /** Something may be missing because this is the resend of a swap, whose sender will then take it to be complete. */
-    private CompletableFuture<Commit> refuse(Throwable error) {
+    private static CompletableFuture<Commit> refuse(Throwable error) {
         Failure refusal = Failure.of(error);
         if (refusal.label().equals(Failure.OVERTAKEN)) {
             // It is final here, and transient for the caller.
             return failedFuture(Failure.retryable(refusal.getMessage()).as(Failure.OVERTAKEN));
         }
-        return refusal.kind() == Failure.Kind.NOT_FOUND
-                ? access.persist(() -> finisher.fence(access.metadata.state()))
-                        .thenCompose(fenced -> failedFuture(refusal))
-                : failedFuture(refusal);
+        return failedFuture(refusal);
     }
 
-    /** Waits until every writer knows of a change, and clears the names whose generation it ended. */
-    private CompletableFuture<Done> complete(Command.Put command, ClusterState state) {
-        return access.persist(() -> finisher.fence(state))
-                .thenCompose(fenced -> Futures.all(command.writes().keySet().stream()
-                        .filter(key -> key.startsWith(Names.CLEARING))
-                        .map(key -> access.persist(() -> finisher.clear(key.substring(Names.CLEARING.length()))))
-                        .toList()))
+    /** The change is in force, since a writer that has not heard of it still holds its names. Only a name's drops have to be awaited. */
+    private CompletableFuture<Done> release(Command.Put command, ClusterState state) {
+        List<String> ended = command.writes().keySet().stream()
+                .filter(key -> key.startsWith(Names.CLEARING))
+                .map(key -> key.substring(Names.CLEARING.length()))
+                .toList();
+        if (ended.isEmpty()) {
+            return finisher.release(state.version()).handle((released, late) -> Done.DONE);
+        }
+        return Futures.all(ended.stream()
+                        .map(name -> access.persist(() -> finisher.clear(name)))
+                        .toList())
                 .handle((cleared, error) -> {
                     if (error != null) {
                         throw Failure.unknown(

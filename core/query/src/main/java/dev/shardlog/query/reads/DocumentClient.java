@@ -3,6 +3,7 @@ package dev.shardlog.query.reads;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Effects;
@@ -107,10 +108,9 @@ public final class DocumentClient {
                     });
         }
 
-        /** An acknowledged write to another shard may be about to make the index. */
         private CompletableFuture<Done> applied() {
             if (applied == null) {
-                applied = awaitApplied();
+                applied = awaitIndexes();
             }
             return applied;
         }
@@ -153,7 +153,12 @@ public final class DocumentClient {
 
     /** A state that also has every index that an acknowledged write creates. */
     public CompletableFuture<ClusterState> stateAfterWrites() {
-        return awaitApplied().thenCompose(applied -> access.read(state -> state));
+        return awaitIndexes().thenCompose(applied -> access.read(state -> state));
+    }
+
+    /** Completes once the metadata has the index of every write acknowledged before the call. It {@linkplain Creations nearly always} has. */
+    public CompletableFuture<Done> awaitIndexes() {
+        return access.read(Creations::areComplete).thenCompose(complete -> complete ? Done.now() : awaitApplied());
     }
 
     /** Completes once every write acknowledged before the call has been applied somewhere. */

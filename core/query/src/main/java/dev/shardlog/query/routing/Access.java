@@ -27,7 +27,7 @@ public final class Access {
     public final Metadata metadata;
 
     /** The node that the clients run in, whose zone they prefer. */
-    final String node;
+    public final String node;
 
     public final Mappings mappings = new Mappings();
     public final NameResolver names;

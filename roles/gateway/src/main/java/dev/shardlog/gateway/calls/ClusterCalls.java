@@ -3,7 +3,9 @@ package dev.shardlog.gateway.calls;
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.cluster.status.Preflight;
-import dev.shardlog.protocol.EndingNames;
+import dev.shardlog.protocol.HoldNames;
+import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Address;
 import java.time.Duration;
 import java.util.List;
@@ -18,11 +20,14 @@ public interface ClusterCalls {
     /** Logs a request at most once, and ends by its deadline. Any thread may call, and does the encoding. */
     CompletableFuture<Appended> append(Numbered request);
 
-    /** Completes once no shard can log a new write by aliases older than {@code version}. */
-    CompletableFuture<?> fenceAliases(long version, long deadlineNs);
-
     /** Completes once each shard's owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
-    CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs);
+    CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs);
+
+    /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. */
+    CompletableFuture<?> release(long version, long deadlineNs);
+
+    /** A producer's last entry in a shard. */
+    CompletableFuture<LastEntries.Last> lastEntry(ProducerId producer, int shard, long deadlineNs);
 
     /** Records from exactly {@code from}, or none after {@code wait}. */
     CompletableFuture<Excerpt> read(int shard, long from, int maxBytes, Duration wait);

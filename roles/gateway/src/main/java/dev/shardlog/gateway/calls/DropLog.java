@@ -1,12 +1,7 @@
 package dev.shardlog.gateway.calls;
 
-import dev.shardlog.client.Appended;
-import dev.shardlog.client.Numbered;
-import dev.shardlog.protocol.Ack;
-import dev.shardlog.protocol.EndingNames;
+import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LogRecord;
-import dev.shardlog.protocol.ProducerId;
-import dev.shardlog.protocol.Write;
 import dev.shardlog.query.names.IndexClient;
 import java.time.Duration;
 import java.util.List;
@@ -18,19 +13,13 @@ public record DropLog(ClusterCalls cluster) implements IndexClient.Log {
     private static final Duration PAGE_WAIT = Duration.ofSeconds(1);
 
     @Override
-    public CompletableFuture<List<Ack>> append(ProducerId producer, List<Write> drops, long deadlineNs) {
-        return cluster.append(new Numbered(producer, 1, drops, deadlineNs, Numbered.Sender.CLIENT))
-                .thenApply(Appended::all);
+    public CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs) {
+        return cluster.hold(hold, epochs, deadlineNs);
     }
 
     @Override
-    public CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs) {
-        return cluster.warn(ending, epochs, deadlineNs);
-    }
-
-    @Override
-    public CompletableFuture<?> fenceAliases(long version, long deadlineNs) {
-        return cluster.fenceAliases(version, deadlineNs);
+    public CompletableFuture<?> release(long version, long deadlineNs) {
+        return cluster.release(version, deadlineNs);
     }
 
     @Override

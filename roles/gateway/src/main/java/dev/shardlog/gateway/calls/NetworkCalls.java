@@ -8,7 +8,9 @@ import dev.shardlog.cluster.status.AskUnwritable;
 import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.loglet.Backend;
-import dev.shardlog.protocol.EndingNames;
+import dev.shardlog.protocol.HoldNames;
+import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Loop;
@@ -49,13 +51,18 @@ public final class NetworkCalls implements ClusterCalls {
     }
 
     @Override
-    public CompletableFuture<?> warn(EndingNames ending, int[] epochs, long deadlineNs) {
-        return router.warn(ending, epochs, deadlineNs);
+    public CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs) {
+        return router.hold(hold, epochs, deadlineNs);
     }
 
     @Override
-    public CompletableFuture<?> fenceAliases(long version, long deadlineNs) {
-        return router.fenceAliases(version, deadlineNs);
+    public CompletableFuture<?> release(long version, long deadlineNs) {
+        return router.release(version, deadlineNs);
+    }
+
+    @Override
+    public CompletableFuture<LastEntries.Last> lastEntry(ProducerId producer, int shard, long deadlineNs) {
+        return router.lastEntry(producer, shard, deadlineNs);
     }
 
     @Override

@@ -3,12 +3,10 @@ package dev.shardlog.gateway.documents;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.gateway.calls.ClusterCalls;
@@ -31,14 +29,12 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,13 +64,14 @@ final class ActionWriter {
     private final DocumentClient documents;
     private final Offload offload;
     private final ProducerPool producers;
-    private final AliasHistory history = new AliasHistory();
+    private final KeyClaims claims;
 
     ActionWriter(Loop loop, LongSupplier clock, ClusterCalls cluster, DocumentClient documents, Offload offload) {
         this.loop = loop;
         this.cluster = cluster;
         this.documents = documents;
         this.offload = offload;
+        this.claims = new KeyClaims(cluster, offload, this::deadlineOf);
         this.producers = new ProducerPool(loop, clock);
     }
 
@@ -220,52 +217,12 @@ final class ActionWriter {
                 .whenComplete((expired, error) -> producers.giveBack(turn, error == null && expired));
     }
 
-    private CompletableFuture<List<Ack>> claim(Request request, IdempotencyKey key, UnaryOperator<String> naming) {
-        return offload.run(request.bytes(), () -> key.claim(request.items(), naming))
-                .thenCompose(claim -> cluster.append(new Numbered(
-                        ProducerId.claiming(key.hash()),
-                        1,
-                        List.of(claim),
-                        deadlineOf(request),
-                        Numbered.Sender.CLIENT)))
-                .thenApply(Appended::all);
-    }
-
-    /** Tries the next naming after each conflict. */
-    private CompletableFuture<List<Ack>> claimAgain(
-            Request request, IdempotencyKey key, Throwable error, Iterator<Map<String, String>> namings) {
-        if (Failure.of(error).kind() != Failure.Kind.CONFLICT || !namings.hasNext()) {
-            return failedFuture(error);
-        }
-        Map<String, String> indexes = namings.next();
-        return claim(request, key, name -> indexes.getOrDefault(name, name))
-                .exceptionallyCompose(again -> claimAgain(request, key, again, namings));
-    }
-
-    /** A key may have been claimed under the indexes that the request's aliases stood for, as release 0.2.0 did with all. */
     private CompletableFuture<Boolean> logKeyed(ClusterState state, Request request, IdempotencyKey key) {
-        return claim(request, key, name -> name)
-                .exceptionallyCompose(error -> claimAgain(
-                        request,
-                        key,
-                        error,
-                        IdempotencyKey.namings(request.items(), history.of(state))
-                                .iterator()))
-                .exceptionally(error -> {
-                    Failure failure = Failure.of(error);
-                    throw failure.kind() == Failure.Kind.CONFLICT
-                            ? Failure.conflict("this " + IdempotencyKey.HEADER + " was used for another request")
-                                    .as("idempotency_conflict_exception")
-                            : failure;
-                })
-                .thenCompose(acks -> {
-                    long claimMicros = acks.getFirst().timestamp();
-                    return log(
-                            request,
-                            ProducerId.claimed(key.hash(), claimMicros),
-                            1,
-                            new ProducerId(claimMicros, key.hash()));
-                });
+        return claims.claim(state, request, key).thenCompose(claim -> {
+            long claimMicros = claim.timestamp();
+            return log(
+                    request, ProducerId.claimed(key.hash(), claimMicros), 1, new ProducerId(claimMicros, key.hash()));
+        });
     }
 
     /**

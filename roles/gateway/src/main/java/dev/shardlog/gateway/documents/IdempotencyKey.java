@@ -44,6 +44,11 @@ record IdempotencyKey(String sha256) {
         return new IdempotencyKey(HexFormat.of().formatHex(Bytes.newSha256().digest(header.getBytes(UTF_8))));
     }
 
+    /** The shard of its claim. */
+    int shard(int shards) {
+        return Write.shardOf(INDEX, sha256, shards);
+    }
+
     long hash() {
         return HexFormat.fromHexDigitsToLong(sha256, 0, 16);
     }
