@@ -86,6 +86,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Cold indexers](cold-indexers.md) | The first queries waited for the compiler, so a node warms up against a private cluster |
 | [Deleting an index](index-deletion.md) | A drop record in every shard, so that the log alone decides |
 | [Writing through an alias](writing-through-aliases.md) | Senders resolve it by a versioned table, and writers fence older versions |
+| [Changing names](changing-names.md) | Every change is held at all writers, committed and released, and an index is committed before its first write |
 | [Unknown outcomes](unknown-outcomes.md) | A write that may still land gets a 500, which no stock client resends |
 | [Keeping rejections](rejections.md) | Ranges of positions, committed and snapshotted with the index |
 | [Dynamic numbers](dynamic-numbers.md) | Each value goes into the one column that holds it exactly |

@@ -1,7 +1,5 @@
 # wrong-15: a keyed write through an alias got 409 when it was resent across the upgrade from 0.2.0
 
-**Open in part;** see below.
-
 **Found by** the tester of the operator's tools, a model. A bulk with an idempotency key was logged just before the full stop. Its resend got 409, although it was the same request.
 
 **Cause.** A claim holds a hash of the request. Release 0.2.0 hashed the index behind an alias, and later ones hash the name as given.
@@ -10,7 +8,9 @@
 
 **Cost.** One more round trip and hash of the body, before a 409, for each index that the alias has had. A request to an index, and the same one through its alias, now count as one under one key, in that order.
 
-**Open.** 0.2.0 kept no history of aliases. If it swapped one itself after the first attempt, the answer is 409, as it was in 0.2.0; nothing is logged twice.
-No fix is possible from what is stored: it is the same as if the key had been used on an index that the alias never had, which must get 409 (X5). `NameChangesTest.alsoIfThatReleaseHasMovedIt` is expected to fail.
+**If 0.2.0 swapped the alias itself,** nothing says which index it had, since that release kept no history. The resend then looks like another request under the same key, and for a long time got 409,
+which says that it changed no document. Its first answer cannot be found, but the doubt can be stated. After the last conflict the gateway reads the claim's record, whose rules tell whether 0.2.0 logged it.
+If so, and a name of the request may have been an alias before its history begins, the answer is 500 `outcome_unknown_exception`, and nothing is logged. So it is for such a name if the record has been cleaned up.
+A 503 would be worse: clients would resend until the key expired, and the request would then be logged twice.
 
-**Tests.** `NameChangesTest.aKeyThatWasClaimedUnderTheIndexsNameIsResentThroughItsAlias` and `alsoAfterThatAliasHasMoved`.
+**Tests.** `NameChangesTest.aKeyThatWasClaimedUnderTheIndexsNameIsResentThroughItsAlias` and `alsoAfterThatAliasHasMoved`, and `AliasesTest.aKeysConflictIsInDoubtOnlyForAnOldClaimThroughAnOldAlias`.
