@@ -23,9 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When a name that the producer uses has changed, new calls are held until every queue is empty or was refused as stale.
  * What is left in the queues then is not in the log and never will be, so it can be split again. The last call with a
- * logged write was made before the change was stored, because of {@link PendingNames}.
- * So it and those before it stay with their old index, and the later
- * ones go to the new one, which keeps the producer's order.
+ * logged write was made before the change was stored, because of {@link PendingNames}. So it and those before it stay with their
+ * old index, and the later ones go to the new one, which keeps the producer's order.
  *
  * <p>They stay even if that index has been deleted since, because in another shard they could follow later calls. They are then
  * {@linkplain Write#orphaned orphaned}, and go the way of the calls around them. Only writes to a free name that an alias has taken

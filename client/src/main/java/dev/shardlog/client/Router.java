@@ -68,7 +68,6 @@ public final class Router {
         final BitSet answered = new BitSet();
         long sentNs;
         int bytes;
-
         Loop.Timer timer = () -> {};
 
         Call(Address writer, SendWindow window, Duration timeout, UsedNames pending) {
@@ -264,7 +263,6 @@ public final class Router {
 
     /** Takes the metadata's aliases. Without this, it fetches them from the first writer that refuses its old ones. */
     public void update(Aliases latest) {
-
         if (latest.version() > aliases.version()) {
             aliases = latest;
         }

@@ -60,7 +60,7 @@ public final class Entry {
         return encode(VERSION, shard, writes);
     }
 
-    /** The same, with room for {@link #setRequest}.  */
+    /** The same, with room for {@link #setRequest}. */
     public static Entry partOfRequest(int shard, List<Write> writes) {
         return encode(VERSION | HAS_REQUEST, shard, writes);
     }

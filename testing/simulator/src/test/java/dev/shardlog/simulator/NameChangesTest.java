@@ -13,6 +13,7 @@ import dev.shardlog.documents.mapping.Holds;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Detour;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.ReleaseNames;
@@ -362,7 +363,9 @@ class NameChangesTest {
     @Test
     void oneThatIsSlowIsNotOvertakenByAnotherAlias() {
         Wires.Rule slow = world.wires()
-                .hold(message -> message.request() instanceof IndexerMessages.GetOutcomes
+                .hold(message -> (message.request() instanceof Detour.ForHold
+                                || (message.request() instanceof HoldNames hold && !hold.names().isEmpty()))
+                        && !message.answer()
                         && message.from().equals(GATEWAY));
         world.await(write("blue", WRITES));
         CompletableFuture<Http.Answer> first = send(GATEWAY, "PUT /blue/_alias/tenant-1");

@@ -95,6 +95,7 @@ final class OldMetadataTest {
     void aLoneMemberGoesOnOnceANodeThatStoppedWithItIsDeclaredLost() {
         Scene scene = new Scene(1, new SimCluster.Shape(1, 1, 1, 1, 4, 1, 1, Duration.ofHours(1)), BROKERS);
         scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
+        scene.runMillis(100); // A call that was on its way would count as the broker's word.
         scene.cluster.names().stream().filter(name -> !name.equals("broker-4")).forEach(scene.cluster::reboot);
         assertWaits(scene, "broker-4 to confirm");
 

@@ -29,7 +29,6 @@ public final class Drops {
 
     /** By shard. A write finds its shard by its id, so each takes the lowest number that leads to its own. */
     public static List<Write> of(String name, int generation, int shards) {
-
         byte[] doc = ("{\"generation\":" + generation + "}").getBytes(UTF_8);
         Map<Integer, Write> byShard = new TreeMap<>();
         for (int id = 0; byShard.size() < shards; id++) {

@@ -43,7 +43,6 @@ import tools.jackson.databind.node.ObjectNode;
 public final class IndexClient {
     /** The way to the writers and the log. A call with a deadline fails transiently at it. */
     public interface Log {
-
         /** Completes once each shard's owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
         CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs);
 

@@ -122,8 +122,7 @@ final class NameChanger {
         long nowMicros = access.metadata.nowMicros();
         Command.Put command = change.command(ProducerId.issue(access.loop, nowMicros));
         Command noted = change.summary().isEmpty() ? command : new Command.Noted(change.summary(), command);
-        // What it throws at once, as when the caller has gone, is an outcome too. Trying again would keep names
-        // reserved.
+        // What it throws at once, as when the caller has gone, is an outcome too. Trying again would keep names held.
         CompletableFuture<ClusterState> outcome =
                 Done.now().thenCompose(ready -> by.commit(noted, ReplicaSelector.PATIENCE));
         return outcome.handle((after, error) -> {
