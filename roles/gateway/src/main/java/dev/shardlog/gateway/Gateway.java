@@ -48,6 +48,7 @@ import dev.shardlog.loglet.Backend;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.names.CreationCheck;
 import dev.shardlog.query.names.IndexClient;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -198,6 +199,7 @@ public final class Gateway implements HttpServer.Handler {
 
         routes.add(READ, "GET,POST /_refresh", replicas::refresh);
         routes.add(READ, "GET,POST /{index}/_refresh", replicas::refresh);
+        new CreationCheck(search.documents()).start();
         IndexEndpoints.addTo(routes, operators, new IndexClient(search.documents(), new DropLog(cluster)));
         new GetEndpoints(search.documents(), offload).addTo(routes, admission);
         new ActionEndpoints(loop, metadata, cluster, search.documents(), offload).addTo(routes);

@@ -9,19 +9,19 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Records that the metadata {@linkplain Creations#areComplete has every index}, after an upgrade or a time without room. It lives on a loop. */
-final class CreationCheck {
+public final class CreationCheck {
     private static final Duration PATROL = Duration.ofSeconds(1);
 
     private final Access access;
     private final DocumentClient documents;
     private CompletableFuture<?> running = Done.now();
 
-    CreationCheck(DocumentClient documents) {
+    public CreationCheck(DocumentClient documents) {
         this.access = documents.access;
         this.documents = documents;
     }
 
-    void start() {
+    public void start() {
         access.loop.every(PATROL, this::patrol);
         // A new cluster is then complete before its first write, with no help from an indexer.
         access.metadata.onChange(this::patrol);

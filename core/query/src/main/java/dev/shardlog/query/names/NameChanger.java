@@ -38,7 +38,6 @@ final class NameChanger {
         this.finisher = new DropFinisher(access, log);
         this.turns = new NameTurns(access);
         this.holder = new NameHolder(access, log);
-        new CreationCheck(documents).start();
     }
 
     /** A plan that misses an index, has a pattern, or gives an alias a name that seems free, needs {@link DocumentClient#awaitIndexes every index}. */
