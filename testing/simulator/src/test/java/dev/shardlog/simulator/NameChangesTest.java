@@ -18,7 +18,6 @@ import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.ReleaseNames;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -364,7 +363,8 @@ class NameChangesTest {
     void oneThatIsSlowIsNotOvertakenByAnotherAlias() {
         Wires.Rule slow = world.wires()
                 .hold(message -> (message.request() instanceof Detour.ForHold
-                                || (message.request() instanceof HoldNames hold && !hold.names().isEmpty()))
+                                || (message.request() instanceof HoldNames hold
+                                        && !hold.names().isEmpty()))
                         && !message.answer()
                         && message.from().equals(GATEWAY));
         world.await(write("blue", WRITES));

@@ -4,6 +4,7 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.client.MetadataClient;
@@ -100,7 +101,9 @@ final class OldMetadataTest {
         assertWaits(scene, "broker-4 to confirm");
 
         new Http(scene.cluster, "client").await("POST /_cluster/nodes/broker-4/_declare_lost", "");
-        assertThat(scene.cluster.state().members().get("broker-4").liveness()).isEqualTo(Liveness.LOST);
+        ClusterState stored =
+                scene.world.await(scene.cluster.attach("reader").metadata().sync());
+        assertThat(stored.members().get("broker-4").liveness()).isEqualTo(Liveness.LOST);
         assertThat(scene.call(0).await().position()).isZero();
     }
 
