@@ -152,8 +152,9 @@ class CheckedBucketTest {
         assertThat(wrong.keys("log/")).containsExactly("log/0");
     }
 
-    @Test
-    void aNodeThatSleptThroughAMoveConfirmsNothingInTheBucketThatWasLeft() {
+    @ParameterizedTest
+    @CsvSource({"log/late", "metadata/late"})
+    void aNodeThatSleptThroughAMoveConfirmsNothingInTheBucketThatWasLeft(String key) {
         Bucket asleep = start("asleep", wrong);
         putData(asleep, 1);
         assertThat(problemsAfter(1, "asleep")).isEmpty();
@@ -161,7 +162,7 @@ class CheckedBucketTest {
         right.objects().putAll(wrong.objects());
         putData(start("moved", right), 2);
 
-        assertRefused(asleep.put("log/late", new byte[1]));
+        assertRefused(asleep.put(key, new byte[1]));
     }
 
     @Test

@@ -129,7 +129,7 @@ public final class CheckedBucket implements Bucket {
                         .thenCombine(renewLabelOnce(), (stored, waited) -> stored)
                         .thenCompose(stored -> orRetryLater(followLabel()))
                         .thenCompose(stored -> ifProved(Done::now))
-                : put.get());
+                : orRetryLater(followLabel()).thenCompose(known -> put.get()));
     }
 
     /** Another node may have renewed the label in a copy while this one was paused or cut off. */

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Until that commit the old bucket is whole. So a move can be repeated, with any target, and one to the old bucket itself cancels it.
  */
 public final class BucketMove {
-    /** The metadata's leader goes on storing its archive there, until it restarts. */
+    /** A node that has not heard of the move may go on storing the metadata's archive. */
     private static final String ARCHIVE = "metadata/";
 
     private static final int ATTEMPTS = 10;
