@@ -19,6 +19,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Removing nodes](removals.md) | A broker leaves only when no segment names it |
 | [Bounding the producer table](producer-table.md) | Ranges of dates stand for the producers that a shard has forgotten |
 | [One time for the cluster](cluster-time.md) | Each node takes the median of five clocks |
+| [Ages in running time](running-time.md) | Only time that a monotonic clock saw pass ages anything |
 
 ## Brokers
 

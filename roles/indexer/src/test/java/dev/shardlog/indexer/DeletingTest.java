@@ -77,6 +77,16 @@ class DeletingTest {
     }
 
     @Test
+    void aLeapOfTheDateRemovesNoRetiredMappingEarly() {
+        fill("shop", 30, "{\"v\":1}");
+        rig.refresh("shop");
+        delete("shop");
+        rig.gateway.skewClock(Duration.ofDays(3));
+        rig.world.runFor(Limits.KEY_LIFETIME.minusSeconds(30));
+        assertThat(rig.state.values("retired/")).hasSize(1);
+    }
+
+    @Test
     void aMappingThatAWrongClockRetiredIsKeptForAKeysLifetimeAndNoLonger() {
         fill("shop", 30, "{\"v\":1}");
         rig.refresh("shop");

@@ -62,6 +62,7 @@ final class Rig {
 
     final Set<String> cutFromLog = new HashSet<>();
     final Map<String, Condition> conditions = new TreeMap<>();
+    final SimNode gateway;
     final Map<String, SimNode> nodes = new TreeMap<>();
     final Map<String, MemoryFolders> disks = new TreeMap<>();
     final Map<String, Indexer> indexers = new TreeMap<>();
@@ -101,7 +102,7 @@ final class Rig {
         state = ClusterState.UNCREATED.apply(new Command.Create(
                 new Settings("test", shards, replicas, partitions, 1000, expected), List.of(), "brokers"));
         IntStream.range(0, shards).forEach(shard -> log.add(new ArrayList<>()));
-        SimNode gateway = world.start("gateway");
+        gateway = world.start("gateway");
         client = new SearchClient(gateway, gateway.network(), new FakeMetadata(this, gateway), logOf(gateway)::tails);
         indexes = new IndexClient(client.documents(), new IndexClient.Log() {
 

@@ -4,6 +4,7 @@ import static dev.shardlog.client.api.HttpApi.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import dev.shardlog.bench.nodes.Folders;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.Digest;
@@ -35,6 +36,7 @@ import tools.jackson.databind.JsonNode;
  * recorded both: a log on both backends, Lucene files and snapshots, a token, an alias, a consumer and a producer.
  */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
 class UpgradeTest {
     @TempDir
     Path dir;

@@ -8,7 +8,6 @@ import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,7 +17,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Finishes deletions: it has every shard's writer log the drop, and then retires the old mapping. The node that began one does this at
@@ -28,17 +26,18 @@ final class DropFinisher {
     private static final Duration PATROL = Duration.ofSeconds(3);
     private static final int SWEPT_CHARS = 1 << 19;
 
+    /** When this node first saw each retired mapping. They age by its monotonic clock, which no date moves. */
+    private final Map<String, Long> retiredNs = new HashMap<>();
+
     private final Access access;
     private final IndexClient.Log log;
     private final Map<String, CompletableFuture<Done>> running = new HashMap<>();
-    private final long startedNs;
     private Set<String> seenBefore = Set.of();
     private final Map<Long, CompletableFuture<?>> releases = new HashMap<>();
 
     DropFinisher(Access access, IndexClient.Log log) {
         this.access = access;
         this.log = log;
-        this.startedNs = access.loop.nowNs();
         access.loop.every(PATROL, this::patrol);
     }
 
@@ -90,21 +89,12 @@ final class DropFinisher {
     /** The mapping outlives every idempotency key, so that a replica which replays a write finds the same outcome. */
     private Command.Put finish(String name, String scope, long clearingVersion) {
         String guard = Mappings.INDEXES + scope;
-        long untilMicros = access.metadata.nowMicros() + TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
         return new Command.Put(
                 Map.of(Names.CLEARING + name, clearingVersion),
                 access.metadata.state().values().containsKey(guard)
-                        ? Map.of(Names.RETIRED + scope, Wire.encode(untilMicros))
+                        ? Map.of(Names.RETIRED + scope, new byte[0])
                         : Map.of(),
                 List.of(Names.CLEARING + name));
-    }
-
-    /** A time further off than any that {@link #finish} gives is a wrong clock's, from before this node started. */
-    private boolean isOver(long untilMicros) {
-        long leftMicros = untilMicros - access.metadata.nowMicros();
-        boolean isMisdated = leftMicros > 2 * TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
-        return access.metadata.knowsTime()
-                && (leftMicros <= 0 || (isMisdated && access.loop.hasElapsed(startedNs, Limits.KEY_LIFETIME)));
     }
 
     /** Removes the retired mappings whose time is up. If another node is first, this commit loses and changes nothing. */
@@ -112,8 +102,10 @@ final class DropFinisher {
         Map<String, Long> expected = new TreeMap<>();
         List<String> removals = new ArrayList<>();
         long chars = 0;
+        retiredNs.keySet().retainAll(state.values(Names.RETIRED).keySet());
         for (Map.Entry<String, Stored> retired : state.values(Names.RETIRED).entrySet()) {
-            if (chars < SWEPT_CHARS && isOver(Wire.decode(retired.getValue().bytes(), Long.class))) {
+            long sinceNs = retiredNs.computeIfAbsent(retired.getKey(), key -> access.loop.nowNs());
+            if (chars < SWEPT_CHARS && access.loop.hasElapsed(sinceNs, Limits.KEY_LIFETIME)) {
                 String scope = retired.getKey().substring(Names.RETIRED.length());
                 String guard = Mappings.INDEXES + scope;
                 expected.put(guard, state.versionOf(guard));
