@@ -51,13 +51,18 @@ One case did harm: a late mapping landed on the index that a write had made afte
 **A fourth tester** had a deletion with a version lie in a paused node, gave up on it, and added a field. The deletion then took the index; a consumer's removal did the like after a commit. A mapping that adds a field now overtakes a deletion; after a fifth tester's try, also through an alias, and a `remove_index`.
 An order with a version is dropped too if it has lain through a stall of 2 s and its connection is closed. A commit still overtakes no removal, or a busy consumer could never be dropped; the manual says so. That undoes no order: such a removal has had no answer from any node, and registering again overtakes it.
 
+**Short stalls.** A stall under 2 s counted as prompt: on real processes, a swap that was sent to two nodes at once, one of them paused for 0.6 s, removed a refilled index. We had argued that a shorter bound only moves the edge.
+But the node knows that it stalled. An order that meets a stall of 0.1 s, before or after it is read, is no longer dated anew (`aCopyThatMeetsAShortStallUndoesNothing`).
+Busy and cold nodes stall that long often, so two things are spared: orders that only add keep the 2 s, and an order follows those about the same thing that its own node committed before reading it.
+A deletion that is meant can now get 503, if it follows a creation through another node within half a second of a stall.
+
 ## What is left
 
 Take a request with no version that the network holds, while its connection stays open as far as the node can see. The node then receives the same bytes, at the same moment, as from
 a client that has just sent a second `DELETE /products` on purpose. It must carry out that one, so it carries out both. No rule at the node can separate them: stock clients
 send no date and no id, and TCP's timestamps end at a proxy and have no common origin. Watching for the connection's end was the attempt, and it covers a caller
 whose close arrives before the commit. It misses a proxy that keeps the connection, and a close that is delayed more than the request.
-A stall under 2 s with an open connection counts as prompt too: on real processes, a swap that was sent to two nodes at once, one of them paused for 0.6 s, removed a refilled index. A shorter bound would only move that edge. The way out is the header.
+A commit that the link to the metadata delays by under 2 s is also issued anew, as it must be when orders merely share a subject. The way out is the header.
 This part stays open, with a test in `LateRequestsTest` that is expected to fail. It also covers a `declare-lost` for members with no leader, which no version can order.
 
 A document write without a key that the network delivers late, to a node that has not stalled, is a new write, as its retry is. So is one whose node is paused between that last question and the socket. An idempotency key or `if_seq_no` prevents that.

@@ -21,16 +21,21 @@ public final class Operators {
 
     private final Loop loop;
     private final Metadata metadata;
-    private final Tokens tokens;
+    private final Order.Intake intake;
 
     public Operators(Loop loop, Metadata metadata, Tokens tokens) {
-        this.tokens = tokens;
+        this.intake = new Order.Intake(loop, metadata, tokens);
         this.loop = loop;
         this.metadata = metadata;
     }
 
     public RouteTable.Endpoint order(Function<ApiCall, Subjects> subjects, RouteTable.Endpoint endpoint) {
-        return Order.taking(loop, metadata, tokens, subjects, endpoint);
+        return intake.taking(Order.Effect.MAY_UNDO, subjects, endpoint);
+    }
+
+    /** For an order that removes and replaces nothing. */
+    public RouteTable.Endpoint addition(Function<ApiCall, Subjects> subjects, RouteTable.Endpoint endpoint) {
+        return intake.taking(Order.Effect.ONLY_ADDS, subjects, endpoint);
     }
 
     /** The latest that this node has. */

@@ -23,7 +23,7 @@ public final class IndexEndpoints {
         routes.addWithBody(
                 WRITE,
                 "PUT /{index}",
-                operators.order(
+                operators.addition(
                         OrderSubjects::indexes,
                         call -> Replies.of(by.apply(call).create(call.variable("index"), call.body()))));
         routes.add(READ, "GET /{index}", call -> Replies.of(indexes.describe(call.indexes())));
@@ -42,7 +42,7 @@ public final class IndexEndpoints {
         routes.addWithBody(
                 WRITE,
                 "PUT,POST /{index}/_mapping",
-                operators.order(
+                operators.addition(
                         call -> OrderSubjects.mapping(call, operators.state()),
                         call -> Replies.of(by.apply(call).extend(call.index(), call.body()))));
         routes.addWithBody(

@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
  * @param estimateNs when it reached the node, for its deadline
  * @param earliestNs the start of the stall that it may have lain through; otherwise when it was read
  * @param version of the metadata that the node had then
+ * @param metStall whether the node stalled just before it was read, or has since
  * @param maySend whether its writes may go to a shard now: not while a stall may have outlasted its caller
  */
 public record Arrival(
@@ -22,6 +23,7 @@ public record Arrival(
         long earliestNs,
         long version,
         boolean followsStall,
+        BooleanSupplier metStall,
         BooleanSupplier hungUp,
         BooleanSupplier maySend) {
     /** Far below any stock client's timeout. */

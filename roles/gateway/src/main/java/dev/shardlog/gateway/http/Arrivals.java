@@ -42,6 +42,7 @@ public final class Arrivals {
     /** They are forgotten only as the loop runs, so that one stall does not hide the one before. */
     private final Deque<Stall> stalls = new ArrayDeque<>();
 
+    private long allStalls;
     private long longStalls;
 
     /** How many of those the loop has read its sockets after. */
@@ -72,6 +73,7 @@ public final class Arrivals {
         long nowNs = loop.nowNs();
         if (nowNs - lookedNs >= LEAST_STALL.toNanos()) {
             stalls.addLast(new Stall(nowNs - lookedNs, version, loop.awakeNs()));
+            allStalls++;
         }
         if (nowNs - lookedNs >= LONG_STALL.toNanos()) {
             longStalls++;
@@ -89,11 +91,16 @@ public final class Arrivals {
         look();
         long longestNs = stalls.stream().mapToLong(Stall::lengthNs).max().orElse(0);
         long stallsBefore = longStalls;
+        long forgottenStalls = allStalls - stalls.size();
         return new Arrival(
                 estimateNs(),
                 lookedNs - longestNs,
                 stalls.isEmpty() ? version : stalls.getFirst().version(),
                 !stalls.isEmpty(),
+                () -> {
+                    look();
+                    return allStalls > forgottenStalls;
+                },
                 hungUp,
                 () -> {
                     look();

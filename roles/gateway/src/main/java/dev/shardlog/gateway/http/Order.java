@@ -3,6 +3,8 @@ package dev.shardlog.gateway.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.shardlog.client.api.MetadataVersion;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -20,9 +22,46 @@ import java.util.function.Function;
  * A request that changes the metadata. It acts as of when it was sent, so a copy that comes late undoes nothing.
  *
  * <p>A caller may state the version that it read before it sent its first copy. Any other request acts as of the latest version
- * that this node has while it is {@linkplain Arrival#isPrompt prompt}, and only while its connection is open.
+ * that this node has while it is {@linkplain Arrival#isPrompt prompt}, and only while its connection is open. Once it has met a
+ * stall, however short, it keeps the version from before that, unless it only adds.
  */
 public final class Order {
+    /** What a late copy could do. */
+    public enum Effect {
+        /** Many callers send these about one thing at once, and a busy node's short stalls should not refuse them. */
+        ONLY_ADDS,
+        MAY_UNDO
+    }
+
+    /** Takes one node's orders. */
+    public static final class Intake {
+        private final Loop loop;
+        private final Metadata metadata;
+        private final Tokens tokens;
+
+        /** By subject, the version after the last order that this node committed. */
+        private final Map<String, Long> committed = new HashMap<>();
+
+        public Intake(Loop loop, Metadata metadata, Tokens tokens) {
+            this.loop = loop;
+            this.metadata = metadata;
+            this.tokens = tokens;
+        }
+
+        /** An endpoint that may {@link Order#commit}. It may be asked twice, if it commits nothing the first time. */
+        public RouteTable.Endpoint taking(Effect effect, Function<ApiCall, Subjects> subjects, RouteTable.Endpoint endpoint) {
+            return call -> new Order(this, effect, subjects.apply(call), call).carryOut(endpoint);
+        }
+
+        /** A request that is read after this node has committed an order about the same thing follows that one, despite a short stall. */
+        private long versionOf(Arrival arrival, Subjects subjects) {
+            return arrival.isPrompt(loop)
+                    ? subjects.yieldsTo().stream()
+                            .mapToLong(subject -> committed.getOrDefault(subject, 0L))
+                            .reduce(arrival.version(), Math::max)
+                    : arrival.version();
+        }
+    }
 
     /** A version that nothing overtakes. */
     private static final long REGARDLESS = Long.MAX_VALUE;
@@ -30,32 +69,26 @@ public final class Order {
     private final Loop loop;
     private final Metadata metadata;
     private final Tokens tokens;
+    private final Intake intake;
+    private final Effect effect;
     private final Subjects subjects;
     private final ApiCall call;
     private final boolean stated;
     private long asOf;
     private boolean needsFence = true;
 
-    private Order(Loop loop, Metadata metadata, Tokens tokens, Subjects subjects, ApiCall call) {
+    private Order(Intake intake, Effect effect, Subjects subjects, ApiCall call) {
         String version = call.header(MetadataVersion.HEADER);
-        this.loop = loop;
-        this.metadata = metadata;
-        this.tokens = tokens;
+        this.loop = intake.loop;
+        this.metadata = intake.metadata;
+        this.tokens = intake.tokens;
+        this.intake = intake;
+        this.effect = effect;
         this.subjects = subjects;
         this.call = call.with(this);
         this.stated = version != null;
         this.asOf =
-                version == null ? call.arrival().version() : ApiCall.wholeNumber(MetadataVersion.HEADER, version, 0);
-    }
-
-    /** An endpoint that may {@link #commit}. It may be asked twice, if it commits nothing the first time. */
-    public static RouteTable.Endpoint taking(
-            Loop loop,
-            Metadata metadata,
-            Tokens tokens,
-            Function<ApiCall, Subjects> subjects,
-            RouteTable.Endpoint endpoint) {
-        return call -> new Order(loop, metadata, tokens, subjects.apply(call), call).carryOut(endpoint);
+                version == null ? intake.versionOf(call.arrival(), subjects) : ApiCall.wholeNumber(MetadataVersion.HEADER, version, 0);
     }
 
     /** Signs and commits the request's one change. It fails retryably if a later order has overtaken it. */
@@ -71,13 +104,14 @@ public final class Order {
         return metadata.commit(new Command.Ordered(asOf, subjects, signed(command)), patience)
                 .thenApply(state -> {
                     needsFence = false;
+                    subjects.overtakes().forEach(subject -> intake.committed.merge(subject, state.version(), Math::max));
                     return state;
                 })
                 .exceptionallyCompose(error -> {
                     if (!isOvertaken(error)) {
                         return failedFuture(error);
                     }
-                    if (!stated && call.arrival().isPrompt(loop)) {
+                    if (mayBeDatedAnew()) {
                         return commit(command, patience);
                     }
                     // What overtook it may be a copy of its own, whose answer was lost.
@@ -106,8 +140,14 @@ public final class Order {
         needsFence = metadata.reachable();
     }
 
+    private boolean mayBeDatedAnew() {
+        return !stated
+                && call.arrival().isPrompt(loop)
+                && (effect == Effect.ONLY_ADDS || !call.arrival().metStall().getAsBoolean());
+    }
+
     private void catchUp() {
-        if (!stated && call.arrival().isPrompt(loop)) {
+        if (mayBeDatedAnew()) {
             asOf = metadata.state().version();
         }
     }
