@@ -21,3 +21,6 @@ The tester's script passes with no wait before the stop. It costs one note for e
 **Left, and why no fix is possible.** Take the log: upsert, upsert, update with `if_seq_no=0`. If 0.2.0 skipped the second write, the update got 200; if not, it got 409. Which it was depended on a random seed in its parser,
 and it stored the outcome nowhere but in its files. The two histories leave the same bytes, and need opposite results. The replay takes the usual one, 409. `norIsOneThatNoLaterConditionNames` is expected to fail.
 Stopping writes 90 s before 0.2.0 stops avoids it, since the files then cover the log.
+
+**On record.** Each such write is listed by `GET /_log/doubts` (`DoubtLog`), unless a later condition proves it. The list includes true conflicts, which look the same. Rejections could not serve: they go with the log, must rise by position, and raise an alert.
+A request reads all of a shard's entries. What 0.3.0 or 0.4.0 has already replayed is not listed. Test: `anOldWriteWhoseConditionFailsIsInDoubtAfterCleanupAndARebuild`.

@@ -20,3 +20,7 @@ Each round only adds, so it ends. The rule that compared counts is gone.
 **Left.** A conditional delete that held on one replica, and failed on another that had skipped the write which it named, is undone. The files are the same as if the first had skipped the document's creation,
 and the log is gone, so no rule is right for both; this one keeps the data. `aDeleteThatHeldOnOnlyOneReplicaStaysDone` is expected to fail.
 Two replicas that skipped different changes of one document cannot be joined without the log: the later state stays. A document that is changed in part between the snapshot and the comparison, which is seconds, is not taken over.
+
+**On record.** `GET /_log/doubts` lists each document in which two copies differed. That takes a second scan, of the snapshot, since the replica that deleted a document may be the one that compares.
+The second scan is left out between related files: under a stream of deletes every round would find something, and never end. A document that is deleted and written again during the comparison may be listed needlessly.
+Test: `aDocumentThatOnlyOneReplicaHadIsInDoubtUntilItIsDeleted`.

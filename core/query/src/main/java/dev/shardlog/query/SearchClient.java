@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
+import dev.shardlog.query.messages.RejectionMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.query.reads.RejectionFinder;
@@ -79,7 +80,11 @@ public final class SearchClient {
     }
 
     public RejectionFinder rejections() {
-        return new RejectionFinder(access, indexers);
+        return new RejectionFinder(access, indexers, RejectionMessages.Kind.REJECTIONS);
+    }
+
+    public RejectionFinder doubts() {
+        return new RejectionFinder(access, indexers, RejectionMessages.Kind.DOUBTS);
     }
 
     /** {@code _search} and {@code _count}. */

@@ -182,13 +182,17 @@ public final class Gateway implements HttpServer.Handler {
         routes.add(READ, "GET /_log/shards/{shard}/records", records::read, "from", "limit", "wait");
         routes.add(READ, "GET /_log/shards/{shard}/_digest", replicas::digest);
         routes.add(READ, "GET /_log/rejections", replicas::rejections, "index", "from", "limit");
+        routes.add(READ, "GET /_log/doubts", replicas::doubts, "index", "from", "limit");
 
         routes.add(MONITOR, "GET /_log/consumers", consumers::list);
-        routes.add(READ, "PUT /_log/consumers/{name}", operators.order(OrderSubjects::consumer, consumers::register));
+        routes.add(
+                READ, "PUT /_log/consumers/{name}", operators.addition(OrderSubjects::consumer, consumers::register));
         routes.add(
                 OPERATE, "DELETE /_log/consumers/{name}", operators.order(OrderSubjects::consumer, consumers::remove));
         routes.addWithBody(
-                READ, "POST /_log/consumers/{name}/_commit", operators.order(OrderSubjects::commit, consumers::commit));
+                READ,
+                "POST /_log/consumers/{name}/_commit",
+                operators.addition(OrderSubjects::commit, consumers::commit));
         routes.addWithBody(
                 OPERATE,
                 "PUT /_log/consumers/{name}/_owner",

@@ -143,7 +143,7 @@ public final class Indexer {
                 count -> hosted.byId(count.target().partition())
                         .replica()
                         .rejections()
-                        .count(count.target().floors(), count.indexes()));
+                        .count(count.kind(), count.target().floors(), count.indexes()));
         network.serve(
                 RejectionMessages.ListFrom.class,
                 list -> hosted.ofShard(list.shard()).replica().rejections().list(list));

@@ -10,6 +10,7 @@ import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.reads.RejectionFinder;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
@@ -104,6 +105,8 @@ class UpgradeTest {
         rig.refresh("shop");
         assertThat(rig.count("shop", "{\"term\":{\"kept\":true}}")).isEqualTo(2L * replicas);
         assertThat(rig.count("shop", "{\"match_all\":{}}")).isEqualTo(2L * replicas + (writing ? 600 : 0));
+        assertThat(doubts(rig).stream().map(doubt -> doubt.split(" ", 2)[0]).distinct())
+                .hasSize(2 * replicas);
         assertThat(rig.await(rig.client.digest(0)).get("agree").booleanValue()).isTrue();
     }
 
@@ -127,6 +130,42 @@ class UpgradeTest {
                 .isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aDocumentThatOnlyOneReplicaHadIsInDoubtUntilItIsDeleted(int skipper) throws IOException {
+        Rig rig = upgradedAfterOneSkipped(skipper, new Write(Op.DELETE, "shop", "id-0", new byte[0], ifSeqNo(1)));
+        assertThat(doubts(rig)).containsExactly("id-0 at 0");
+
+        rig.appendAll(List.of(Write.delete("shop", "id-0")));
+        assertThat(doubts(rig)).isEmpty();
+    }
+
+    @Test
+    void anOldWriteWhoseConditionFailsIsInDoubtAfterCleanupAndARebuild() {
+        Rig rig = new Rig(1, 1, 1).startAll();
+        List<LogRecord> log = rig.log.getFirst();
+        Write sale = new Write(Op.UPSERT, "shop", "id-0", "{}".getBytes(UTF_8), ifSeqNo(0));
+        log.add(record(0, "{}"));
+        log.add(new LogRecord(1, 0, Write.upsert("shop", "id-0", "{}"), LogRecord.FIRST_RULES));
+        log.add(new LogRecord(2, 0, sale, LogRecord.FIRST_RULES));
+        log.add(new LogRecord(
+                3, 0, new Write(Op.DELETE, "shop", "id-0", new byte[0], ifSeqNo(0)), LogRecord.FIRST_RULES));
+        log.add(new LogRecord(4, 0, sale, LogRecord.LATEST_RULES));
+        rig.awaitCleanup();
+        rig.restart("indexer-1", new MemoryFolders());
+        rig.awaitReady();
+
+        assertThat(doubts(rig)).containsExactly("id-0 at 2", "id-0 at 3");
+    }
+
+    private static List<String> doubts(Rig rig) {
+        return rig.await(rig.client.doubts().page("*", RejectionFinder.Cursor.FIRST, 100))
+                .get("doubts")
+                .valueStream()
+                .map(doubt -> doubt.get("id").asString() + " at " + doubt.get("position"))
+                .toList();
+    }
+
     /** One of two replicas has skipped the second upsert of a document, both have had a last write, and the log is cleaned up. */
     private static Rig upgradedAfterOneSkipped(int skipper, Write last) throws IOException {
         Rig rig = new Rig(1, 1, 2);
@@ -139,7 +178,8 @@ class UpgradeTest {
             log.add(record(0, "{}"));
             Write priced = Write.upsert("shop", "id-0", replica == skipper ? "skipped" : "{\"price\":7}");
             log.add(new LogRecord(1, 0, priced, LogRecord.FIRST_RULES));
-            log.add(new LogRecord(2, 0, last, LogRecord.FIRST_RULES));
+            // Under these rules a failed condition leaves no note, as it left none in the files of 0.2.0.
+            log.add(new LogRecord(2, 0, last, LogRecord.LATEST_RULES));
             saveAsOldRelease(rig, "indexer-" + replica);
         }
         List<String> names = List.of("indexer-1", "indexer-2");
@@ -273,6 +313,7 @@ class UpgradeTest {
                 : "{\"stock\":99,\"price\":5}";
         rig.refresh("shop");
         assertThat(rig.get("shop", "id-0").get("_source")).isEqualTo(Rig.JSON.readTree(expected));
+        assertThat(doubts(rig)).isEqualTo(rules == LogRecord.FIRST_RULES ? List.of("id-0 at 2") : List.of());
         assertThat(rig.search("shop", "{}").at("/hits/hits/0/_source")).isEqualTo(Rig.JSON.readTree(expected));
         assertThat(rig.await(rig.client.digest(0)).get("agree").booleanValue()).isTrue();
     }

@@ -17,10 +17,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 record Doubts(Notes notes) {
-    /** No later condition can name a deletion. */
     void remember(String scope, LogRecord record) throws IOException {
         Write write = record.write();
-        if (record.rules() == LogRecord.FIRST_RULES && write.op() != Op.DELETE) {
+        if (record.rules() != LogRecord.FIRST_RULES) {
+            return;
+        }
+        var _ = notes.doubts().add(record.position(), scope, write.id(), DoubtLog.Cause.CONDITION_FAILED);
+        // No later condition can name a deletion.
+        if (write.op() != Op.DELETE) {
             notes.keep(
                     idOf(scope, write.id(), record.position()),
                     ByteBuffer.allocate(1 + write.doc().length)

@@ -204,6 +204,7 @@ public final class Effects {
                 if (change(mapping, new Turn(earlier, null)) == null) {
                     return null;
                 }
+                notes.doubts().settle(earlier.position());
                 old = documents.locate(mapping.index(), write.id());
             }
             boolean whole = turn.givesWholeDocument(old);

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * deleted/SCOPE/ID         its version is that of a recent deletion
  * outcome/SHARD/POSITION   the outcome of a write whose request has an idempotency key
  * doubted/POSITION/SCOPE/ID   one of the {@link Doubts}
+ * doubt/SHARD/POSITION     an entry of the {@link DoubtLog}
  * rejected/SHARD/PAGE      a page of the {@link RejectionLog}
  * epochs/SHARD             the {@link AppliedEpochs}
  * </pre>
@@ -79,6 +80,10 @@ public final class Notes {
             rejections = new RejectionLog(this);
         }
         return rejections;
+    }
+
+    public DoubtLog doubts() {
+        return new DoubtLog(this, documents);
     }
 
     public AppliedEpochs epochs() throws IOException {

@@ -215,8 +215,10 @@ public final class IndexStore {
      * {@linkplain #improvesOn improves on} its present one. Both have just been opened, and the other is no less far.
      */
     public void takeSkipped(IndexStore other) throws IOException {
-        try (TableCopy copy = TableCopy.of(other.shown, other.pending, false)) {
-            if (new Migration(this, options).takeSkipped(copy)) {
+        boolean related = lineage.startsWith(other.lineage.split("\\+", 2)[0]);
+        try (TableCopy its = TableCopy.of(other.shown, other.pending, false);
+                TableCopy own = TableCopy.of(shown, pending, false)) {
+            if (new Migration(this, options).takeSkipped(other, its, related ? null : own)) {
                 lineage += "+" + files.newId();
                 startOver();
             }

@@ -16,13 +16,14 @@ import dev.shardlog.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** {@code GET /_log/rejections}. It reflects every write acknowledged before the call. */
+/** {@code GET /_log/rejections} or {@code /_log/doubts}. It reflects every write acknowledged before the call. */
 public final class RejectionFinder {
     public static final int MAX_PAGE = 1000;
 
@@ -33,8 +34,10 @@ public final class RejectionFinder {
 
     private final Access access;
     private final ReplicaSelector replicas;
+    private final RejectionMessages.Kind kind;
 
-    public RejectionFinder(Access access, ReplicaSelector replicas) {
+    public RejectionFinder(Access access, ReplicaSelector replicas, RejectionMessages.Kind kind) {
+        this.kind = kind;
         this.access = access;
         this.replicas = replicas;
     }
@@ -92,7 +95,7 @@ public final class RejectionFinder {
                     .mapToLong(shard -> Access.tailIn(tails, shard))
                     .toArray();
             RejectionMessages.Count request =
-                    new RejectionMessages.Count(new IndexerMessages.Target(partition.id(), floors), indexes);
+                    new RejectionMessages.Count(kind, new IndexerMessages.Target(partition.id(), floors), indexes);
             return replicas.any(partition.replicas(), again -> request).thenApply(answer -> {
                 for (int slot = 0; slot < floors.length; slot++) {
                     counts[partition.shards().get(slot)] = answer.byShard()[slot];
@@ -110,6 +113,7 @@ public final class RejectionFinder {
                 return completedFuture(render());
             }
             RejectionMessages.ListFrom request = new RejectionMessages.ListFrom(
+                    kind,
                     shard,
                     Access.tailIn(tails, shard),
                     shard == from.shard() ? from.position() : 0,
@@ -124,7 +128,7 @@ public final class RejectionFinder {
 
         private JsonReply render() {
             ObjectNode json = Json.object().put("total", Arrays.stream(counts).sum());
-            ArrayNode page = json.putArray("rejections");
+            ArrayNode page = json.putArray(kind.name().toLowerCase(Locale.ROOT));
             found.stream()
                     .limit(limit)
                     .forEach(rejection -> page.addObject()

@@ -29,9 +29,17 @@ public final class ReplicaEndpoints {
     }
 
     public CompletableFuture<Reply> rejections(ApiCall call) {
+        return page(search.rejections(), call);
+    }
+
+    public CompletableFuture<Reply> doubts(ApiCall call) {
+        return page(search.doubts(), call);
+    }
+
+    private static CompletableFuture<Reply> page(RejectionFinder finder, ApiCall call) {
         int limit = (int) Math.min(call.number("limit", 0, USUAL_PAGE), RejectionFinder.MAX_PAGE);
         String index = requireNonNullElse(call.query().get("index"), "*");
-        return Replies.of(search.rejections().page(index, cursorOf(call.query().get("from")), limit));
+        return Replies.of(finder.page(index, cursorOf(call.query().get("from")), limit));
     }
 
     private static RejectionFinder.Cursor cursorOf(@Nullable String text) {

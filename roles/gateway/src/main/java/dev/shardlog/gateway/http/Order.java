@@ -3,8 +3,6 @@ package dev.shardlog.gateway.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.shardlog.client.api.MetadataVersion;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -15,6 +13,8 @@ import dev.shardlog.host.Tokens;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -49,7 +49,8 @@ public final class Order {
         }
 
         /** An endpoint that may {@link Order#commit}. It may be asked twice, if it commits nothing the first time. */
-        public RouteTable.Endpoint taking(Effect effect, Function<ApiCall, Subjects> subjects, RouteTable.Endpoint endpoint) {
+        public RouteTable.Endpoint taking(
+                Effect effect, Function<ApiCall, Subjects> subjects, RouteTable.Endpoint endpoint) {
             return call -> new Order(this, effect, subjects.apply(call), call).carryOut(endpoint);
         }
 
@@ -87,8 +88,9 @@ public final class Order {
         this.subjects = subjects;
         this.call = call.with(this);
         this.stated = version != null;
-        this.asOf =
-                version == null ? intake.versionOf(call.arrival(), subjects) : ApiCall.wholeNumber(MetadataVersion.HEADER, version, 0);
+        this.asOf = version == null
+                ? intake.versionOf(call.arrival(), subjects)
+                : ApiCall.wholeNumber(MetadataVersion.HEADER, version, 0);
     }
 
     /** Signs and commits the request's one change. It fails retryably if a later order has overtaken it. */
@@ -104,7 +106,8 @@ public final class Order {
         return metadata.commit(new Command.Ordered(asOf, subjects, signed(command)), patience)
                 .thenApply(state -> {
                     needsFence = false;
-                    subjects.overtakes().forEach(subject -> intake.committed.merge(subject, state.version(), Math::max));
+                    subjects.overtakes()
+                            .forEach(subject -> intake.committed.merge(subject, state.version(), Math::max));
                     return state;
                 })
                 .exceptionallyCompose(error -> {

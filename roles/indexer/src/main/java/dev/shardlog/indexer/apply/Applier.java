@@ -6,6 +6,7 @@ import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.AppliedEpochs;
+import dev.shardlog.documents.writes.DoubtLog;
 import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.Outcome;
@@ -299,6 +300,11 @@ public final class Applier {
             log.trim(head);
             return log;
         });
+    }
+
+    public DoubtLog doubts(int slot) throws IOException {
+        requireWhole();
+        return notes.get(slot).doubts();
     }
 
     public long position(int slot) {

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Counts and lists the rejections of one replica that the log still holds. It lives on the loop. */
+/** Counts and lists the rejections of one replica that the log still holds, and its doubts. It lives on the loop. */
 public final class RejectionReader {
     private static final Duration COUNT_PERIOD = Duration.ofSeconds(1);
     private static final int READ_BYTES = 1 << 20;
@@ -46,7 +46,10 @@ public final class RejectionReader {
         if (!counting && around.loop().hasElapsed(countedNs, COUNT_PERIOD)) {
             counting = true;
             around.loop()
-                    .detach(count(new long[partition.shards().size()], ALL)
+                    .detach(count(
+                                    RejectionMessages.Kind.REJECTIONS,
+                                    new long[partition.shards().size()],
+                                    ALL)
                             .thenAccept(counts ->
                                     total = Arrays.stream(counts.byShard()).sum())
                             .whenComplete((done, error) -> {
@@ -57,13 +60,16 @@ public final class RejectionReader {
         return total;
     }
 
-    public CompletableFuture<RejectionMessages.Counts> count(long[] floors, List<String> indexes) {
+    public CompletableFuture<RejectionMessages.Counts> count(
+            RejectionMessages.Kind kind, long[] floors, List<String> indexes) {
         ClusterState state = around.metadata().state();
         return replica.onceApplied(floors, () -> {
             long[] counts = new long[floors.length];
             for (int slot = 0; slot < counts.length; slot++) {
                 long head = state.shard(partition.shards().get(slot)).chain().head();
-                counts[slot] = applier.rejections(slot, head).count(head, indexes.equals(ALL) ? null : anyOf(indexes));
+                counts[slot] = kind == RejectionMessages.Kind.DOUBTS
+                        ? applier.doubts(slot).list(anyOf(indexes)).size()
+                        : applier.rejections(slot, head).count(head, indexes.equals(ALL) ? null : anyOf(indexes));
             }
             return new RejectionMessages.Counts(counts);
         });
@@ -79,6 +85,12 @@ public final class RejectionReader {
     }
 
     private List<Rejection> listNow(int slot, RejectionMessages.ListFrom request) throws IOException {
+        if (request.kind() == RejectionMessages.Kind.DOUBTS) {
+            return applier.doubts(slot).list(anyOf(request.indexes())).stream()
+                    .filter(doubt -> doubt.position() >= request.from())
+                    .limit(request.limit())
+                    .toList();
+        }
         long head = around.metadata().state().shard(request.shard()).chain().head();
         return applier.rejections(slot, head)
                 .list(Math.max(head, request.from()), anyOf(request.indexes()), request.limit());
