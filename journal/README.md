@@ -55,6 +55,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The consensus library](consensus-library.md) | MicroRaft, behind a gate for old and empty disks |
 | [Telling histories apart](eras.md) | Each leader begins an era, and any node that has seen another one stops the store |
 | [The metadata feed](metadata-feed.md) | Nodes relay it in a tree |
+| [The metadata archive](metadata-archive.md) | The bucket's users store it, and not the leader |
 | [A leader that is cut off](metadata-failover.md) | Every member hears heartbeats, and followers pass requests on |
 | [The leader decides](leader-decides.md) | The log holds the rows that a command changed, with a checksum |
 | [Commands act at most once](client-sessions.md) | Client sessions, with a horizon in place of a clock |

@@ -60,6 +60,10 @@ groups:
         expr: min_over_time(shardlog_node_compaction_backlog_bytes[1h]) > 10e9
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} does not keep up with packing its objects. Add an object-log service."}
+      - alert: ShardlogArchiveFallsBehind
+        expr: max(shardlog_node_archive_lag_millis) > 300e3
+        labels: {severity: page}
+        annotations: {summary: "The metadata is not being archived in the bucket. Cleanup waits, and a recovery could lose changes."}
       - alert: ShardlogConsumerHoldsBackCleanup
         expr: max by (consumer) (shardlog_consumer_overdue_bytes) > 50e9
         for: 15m

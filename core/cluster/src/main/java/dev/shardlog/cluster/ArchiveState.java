@@ -1,6 +1,7 @@
 package dev.shardlog.cluster;
 
 import dev.shardlog.runtime.Wire;
+import java.util.List;
 
 /**
  * How far the metadata has been archived in the bucket. The archive is a series of numbered objects for each timeline.
@@ -21,7 +22,12 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
 
     private static final String KEY = "archive";
     private static final String DEBT_KEY = "archive/debt";
+    private static final String NAMES_KEY = "archive/names";
     private static final Claim UNCLAIMED = new Claim(0, "", 0, 0);
+
+    /** Start the keys of the values that answers rest on. A new field also changes its index's value. */
+    private static final List<String> NAME_PREFIXES =
+            List.of("indexes/", "names/", "aliases-version", "shortages/", "token/");
 
     public static ArchiveState of(ClusterState state) {
         Stored stored = state.values().get(KEY);
@@ -40,6 +46,11 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
         return state.versionOf(DEBT_KEY);
     }
 
+    /** The latest version that has changed an index, a field, an alias, a shortage or a token, since the archive began. */
+    public static long namesVersion(ClusterState state) {
+        return state.versionOf(NAMES_KEY);
+    }
+
     public static boolean isInDebt(ClusterState state) {
         return debt(state) > 0 && !of(state).covers(debt(state)) && isKept(state);
     }
@@ -54,6 +65,22 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
 
     public boolean covers(long version) {
         return version <= coveredVersion;
+    }
+
+    /** Call it after each command. While the archive is in debt, a change of names adds to the debt, and nothing waits. */
+    @SuppressWarnings("ReferenceEquality") // States share what has not changed.
+    static void noteNames(Draft draft) {
+        ClusterState before = draft.before;
+        ClusterState after = draft.finish();
+        if (before.values() != after.values()
+                && isKept(before)
+                && NAME_PREFIXES.stream()
+                        .anyMatch(prefix -> !before.values(prefix).equals(after.values(prefix)))) {
+            draft.values().put(NAMES_KEY, new Stored(draft.version(), new byte[0]));
+            if (isInDebt(before)) {
+                owe(draft);
+            }
+        }
     }
 
     static void owe(Draft draft) {

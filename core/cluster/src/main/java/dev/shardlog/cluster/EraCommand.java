@@ -12,6 +12,7 @@ public sealed interface EraCommand extends Command {
         public void applyTo(Draft draft) {
             Eras.enter(draft, era);
             command.applyTo(draft);
+            ArchiveState.noteNames(draft);
         }
     }
 

@@ -75,6 +75,9 @@ public record Condition(
     /** Present while a node has failed for a while to read its bucket, or has refused it. */
     public static final String BUCKET_UNREADABLE = "bucket_unreadable";
 
+    /** For how long a user of the cluster's bucket has known of a change to the metadata that is not archived there. */
+    public static final String ARCHIVE_LAG_MILLIS = "archive_lag_millis";
+
     /** Starts each problem that lies in the node's bucket, which a switch to that bucket must heed. */
     public static final String BUCKET_PROBLEM = "the bucket is unfit: ";
 

@@ -10,6 +10,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.cluster.client.ArchiveWaits;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.DropLog;
@@ -65,6 +66,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks each request's token, hands it to its endpoint, and words the answer. */
@@ -82,6 +84,7 @@ public final class Gateway implements HttpServer.Handler {
     private final Gzip gzip;
     private final RouteTable routes;
     private final Arrivals arrivals;
+    private final ArchiveWaits archive;
 
     private final Supplier<Reply> about;
 
@@ -112,6 +115,7 @@ public final class Gateway implements HttpServer.Handler {
         this.gzip = new Gzip(offload, LIMITS);
         this.routes = new RouteTable(offload, gzip);
         this.arrivals = new Arrivals(loop, metadata);
+        this.archive = new ArchiveWaits(loop, metadata);
         ReadAdmission admission = new ReadAdmission(loop);
         Surveyor surveyor = new Surveyor(loop, metadata, cluster);
         this.fullDisks = new FullDisks(loop, metadata, surveyor);
@@ -257,14 +261,25 @@ public final class Gateway implements HttpServer.Handler {
         Arrival arrival = arrivals.of(request.hungUp());
         RouteTable.Match match = routes.match(request, caller, arrival);
         IntConsumer finished = metrics.start(match.route());
+        long arrivedAt = metadata.state().version();
         return (match.permission() == WRITE ? arrival.admitWrite(loop, metadata) : Done.now())
                 .thenCompose(admitted -> match.answer().get())
+                .thenCompose(reply -> changesNames(match)
+                        ? archive.beforeAnswer(arrivedAt).thenApply(archived -> reply)
+                        : completedFuture(reply))
                 .exceptionally(error -> Replies.error(explained(match.permission(), Failure.of(error))))
                 .thenCompose(reply -> match.pretty()
                         ? offload.run(reply.body().length, () -> Replies.indented(reply))
                         : completedFuture(reply))
                 .thenCompose(reply -> gzip.deflated(request, reply))
                 .whenComplete((reply, error) -> finished.accept(error == null ? reply.status() : 500));
+    }
+
+    /** Indexes, mappings, aliases and tokens. A document's outcome waits at its indexer, where that cannot fail the write. */
+    private static boolean changesNames(RouteTable.Match match) {
+        return (match.permission() == WRITE || match.permission() == OPERATE)
+                && Stream.of("/_append", "/_bulk", "/_doc", "/_create", "/_update", "/_log/", "/_cluster/")
+                        .noneMatch(match.route()::contains);
     }
 
     private Failure explained(Permission permission, Failure failure) {

@@ -2,6 +2,7 @@ package dev.shardlog.indexer;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Subscription;
@@ -344,7 +345,10 @@ final class HostedPartition {
     Map<Integer, Long> covered(ClusterState state) {
         Map<Integer, Long> covered = new TreeMap<>();
         Snapshot snapshot = Snapshot.of(state, partition);
-        if (replica != null && snapshot != null && !snapshot.damaged()) {
+        // A recovery starts from the archived snapshot, and needs the log from there.
+        boolean archived =
+                !ArchiveState.isKept(state) || ArchiveState.of(state).covers(Snapshot.versionOf(state, partition));
+        if (replica != null && snapshot != null && !snapshot.damaged() && archived) {
             for (int slot = 0; slot < partition.shards().size(); slot++) {
                 covered.put(
                         partition.shards().get(slot), Math.min(snapshot.positions()[slot], replica.committed()[slot]));

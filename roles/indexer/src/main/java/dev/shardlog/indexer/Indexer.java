@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.client.ArchiveWaits;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.files.PageCache;
@@ -131,7 +132,13 @@ public final class Indexer {
                 search -> searches.search(search, () -> searchable(search.targets(), search.evenIfLagging()))
                         .thenApply(parts -> unlessDropped(search.search(), parts)));
         network.serve(AskApplied.class, asked -> CompletableFuture.completedFuture(hosted.applied(asked.shard())));
-        network.serve(IndexerMessages.GetOutcomes.class, this::outcomes);
+        // An outcome may rest on a field that the asking gateway has not heard of yet.
+        ArchiveWaits archive = new ArchiveWaits(loop, metadata);
+        network.serve(
+                IndexerMessages.GetOutcomes.class,
+                asked -> outcomes(asked)
+                        .thenCompose(
+                                outcomes -> archive.beforeAnswer(Long.MAX_VALUE).thenApply(archived -> outcomes)));
         network.serve(
                 IndexerMessages.HoldShard.class,
                 hold -> hosted.ofShard(hold.shard()).replica().hold(hold.shard()));

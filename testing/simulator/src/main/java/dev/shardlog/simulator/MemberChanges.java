@@ -44,6 +44,10 @@ final class MemberChanges {
         return members().stream().noneMatch(stage::holds);
     }
 
+    private boolean areReady() {
+        return members().stream().allMatch(name -> cluster.condition(name).ready());
+    }
+
     private void begin() {
         if (!changing && areFree()) {
             changing = true;
@@ -96,9 +100,8 @@ final class MemberChanges {
             if (pollsStuck >= POLLS_BEFORE_GOING_BACK && areFree()) {
                 stage.tell("go back to " + old);
                 cluster.restoreMembers(old);
-                finish();
-            } else if (members().stream()
-                    .allMatch(name -> cluster.condition(name).ready())) {
+                finishOnceBack();
+            } else if (areReady()) {
                 dismissDropped();
             } else {
                 world.after(POLL, this::poll);
@@ -111,6 +114,15 @@ final class MemberChanges {
             } else {
                 dropped.forEach(name -> stage.commit(new MemberCommand.Dismiss(name)));
                 world.after(POLL, this::dismissDropped);
+            }
+        }
+
+        /** Going back is a change too, and the members refuse a next one that overtakes it. */
+        private void finishOnceBack() {
+            if (areReady()) {
+                finish();
+            } else {
+                world.after(POLL, this::finishOnceBack);
             }
         }
 

@@ -2,6 +2,7 @@ package dev.shardlog.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -250,6 +251,7 @@ public final class SimCluster {
     public void goOnFrom(SimDisk old) {
         names().forEach(name -> node(name).kill());
         seenVersions.clear();
+        bucket.keys(Archive.PREFIX).forEach(bucket::lose);
         newest = ClusterState.UNCREATED;
         names().forEach(name ->
                 start(name, roleOf(name) == Role.METADATA ? old : node(name).disk()));

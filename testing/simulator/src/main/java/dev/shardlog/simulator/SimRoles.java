@@ -1,5 +1,7 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.archive.ArchiveTuning;
+import dev.shardlog.archive.RecoverableBucket;
 import dev.shardlog.broker.Broker;
 import dev.shardlog.broker.BrokerBackend;
 import dev.shardlog.broker.BrokerTuning;
@@ -55,6 +57,7 @@ final class SimRoles {
             Duration.ofSeconds(3),
             Duration.ofSeconds(4));
 
+    private static final ArchiveTuning ARCHIVE = new ArchiveTuning(8, Duration.ofSeconds(10));
     private static final Duration TRIAL_PERIOD = Duration.ofMinutes(5);
 
     private final SimNode node;
@@ -120,8 +123,15 @@ final class SimRoles {
                         ObjectLog.DATA_PREFIX,
                         () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
                         ObjectLog.TRIAL_PERIOD));
+        RecoverableBucket recoverable = new RecoverableBucket(
+                node,
+                metadata,
+                checked,
+                checked.presence(),
+                ObjectLog.DATA_PREFIX,
+                backend.equals(SimCluster.OBJECTS) ? ARCHIVE : null);
         var _ = new ObjectLog(
-                node, network, checked, new BackendRegistry(metadata, backend), checked.presence(), OBJECT_LOG);
+                node, network, recoverable, new BackendRegistry(metadata, backend), recoverable.presence(), OBJECT_LOG);
     }
 
     /** Each run draws the size of its buffers, so that two replicas never cut the log into the same pages. */
@@ -139,13 +149,15 @@ final class SimRoles {
                         SnapshotPointers.PREFIX,
                         List::of,
                         TRIAL_PERIOD));
+        RecoverableBucket recoverable =
+                new RecoverableBucket(node, metadata, checked, checked.presence(), SnapshotPointers.PREFIX, ARCHIVE);
         var _ = new Indexer(
                 node,
                 network,
                 metadata,
-                checked.presence(),
+                recoverable.presence(),
                 LogSource.of(node, network, metadata, node.name(), reader(Duration.ofMillis(20))),
-                checked,
+                recoverable,
                 new SimFolders(node.disk()),
                 new IndexerTuning(Duration.ofMillis(600), 1L << node.random().nextInt(15, 21), 1 << 20, 2, 16 << 10));
     }

@@ -116,7 +116,9 @@ class FullOfOpenSegmentsTest {
     @Test
     @KnownBug(id = "hang-4", failsWith = "shards that are not cleaned up")
     void oneAtItsQuotaNeedsNone() {
-        assertAShorterRetentionFreesAll(atItsQuotaBut(0));
+        Scene scene = atItsQuotaBut(0);
+        scene.cluster.bucket().setQuota(0); // Otherwise the archive's own cleanup may happen to make room.
+        assertAShorterRetentionFreesAll(scene);
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.Status.NodeView;
 import dev.shardlog.client.api.Switching;
+import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
@@ -33,6 +34,7 @@ import java.util.stream.Collectors;
 final class Diagnosis {
     private static final String UP = "up";
     private static final String ABSENT = "absent";
+    private static final long ARCHIVE_PATIENCE_MILLIS = 30_000;
 
     private final Survey survey;
     private final ClusterState state;
@@ -140,6 +142,7 @@ final class Diagnosis {
         });
         state.backends().keySet().forEach(backend -> room(backend).complaint().ifPresent(reasons::add));
         reasons.addAll(Losses.of(state));
+        reasons.addAll(archiveTrouble());
         List<Integer> away = shardsWhere(this::hasFallenBack);
         if (!away.isEmpty()) {
             reasons.add(describe(away) + " fell back to another backend");
@@ -165,6 +168,20 @@ final class Diagnosis {
         }
         return new Health(
                 red ? Health.Color.RED : reasons.isEmpty() ? Health.Color.GREEN : Health.Color.YELLOW, reasons);
+    }
+
+    private List<String> archiveTrouble() {
+        long lagMillis = conditions().entrySet().stream()
+                .filter(node -> isUp(node.getKey()))
+                .mapToLong(node -> node.getValue().figures().getOrDefault(Condition.ARCHIVE_LAG_MILLIS, 0L))
+                .max()
+                .orElse(0);
+        if (ArchiveState.isInDebt(state)) {
+            return List.of("the metadata's archive in the bucket lacks changes that a recovery would need");
+        }
+        return lagMillis < ARCHIVE_PATIENCE_MILLIS
+                ? List.of()
+                : List.of("the metadata's archive in the bucket is " + lagMillis / 1000 + " s behind");
     }
 
     private List<String> metadataWaits() {

@@ -1,6 +1,8 @@
 package dev.shardlog.node.roles;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.shardlog.archive.ArchiveTuning;
+import dev.shardlog.archive.RecoverableBucket;
 import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.cluster.Role;
@@ -64,7 +66,16 @@ final class IndexerRole {
         VECTOR_LOG.setLevel(Level.SEVERE);
         Runtime jvm = Runtime.getRuntime();
         CompletableFuture<Done> warm = new CompletableFuture<>();
-        CheckedBucket bucket = host.build(() -> checkedBucket(host));
+        RecoverableBucket bucket = host.build(() -> {
+            CheckedBucket checked = checkedBucket(host);
+            return new RecoverableBucket(
+                    host.loop(),
+                    host.metadata(),
+                    checked,
+                    checked.presence(),
+                    SnapshotPointers.PREFIX,
+                    ArchiveTuning.DEFAULT);
+        });
         Indexer indexer = host.build(() -> new Indexer(
                         host.loop(),
                         host.network(),

@@ -2,6 +2,8 @@ package dev.shardlog.node.roles;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.archive.ArchiveTuning;
+import dev.shardlog.archive.RecoverableBucket;
 import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.cluster.Metadata;
@@ -9,6 +11,7 @@ import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
+import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.objectlog.ObjectLog;
 import dev.shardlog.objectlog.service.ObjectTuning;
 
@@ -21,7 +24,7 @@ final class ObjectLogRole {
         host.build(() -> {
             Metadata metadata = host.metadata();
             BucketRecord record = BucketRecord.ofBackend(metadata, backend);
-            CheckedBucket bucket = new CheckedBucket(
+            CheckedBucket checked = new CheckedBucket(
                     host.loop(),
                     host.network(),
                     host.bucket(),
@@ -33,6 +36,13 @@ final class ObjectLogRole {
                             ObjectLog.DATA_PREFIX,
                             () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
                             ObjectLog.TRIAL_PERIOD));
+            RecoverableBucket bucket = new RecoverableBucket(
+                    host.loop(),
+                    metadata,
+                    checked,
+                    checked.presence(),
+                    ObjectLog.DATA_PREFIX,
+                    backend.equals(ClusterOptions.OBJECTS) ? ArchiveTuning.DEFAULT : null);
             return new ObjectLog(
                     host.loop(),
                     host.network(),
