@@ -9,6 +9,7 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
@@ -56,6 +57,7 @@ public final class Broker {
             lapses.hear(request.absences());
             return seal(store, receipts, request.segment());
         });
+        network.serve(SealShard.class, request -> sealAll(store, receipts, request));
         network.serve(ReadBlocks.class, request -> read(store, request));
         RepairIntake repairs = new RepairIntake(store);
         network.serve(RepairBlocks.class, request -> {
@@ -130,6 +132,18 @@ public final class Broker {
                         receipts.runsSinceEmpty(),
                         receipts.unsureFrom(segment),
                         gate.keptUp(segment)));
+    }
+
+    private CompletableFuture<SealShard.Holdings> sealAll(BlockStore store, ReceiptFiles receipts, SealShard request) {
+        requireName(request.broker());
+        requireMetadata();
+        return Futures.all(store.segmentsOf(request.shard())
+                        .filter(id -> request.asksFor(id) && !isDead(id))
+                        .limit(SealShard.PAGE)
+                        .map(id -> seal(store, receipts, id).thenApply(holding -> new SealShard.Held(id, holding)))
+                        .toList())
+                .thenApply(page ->
+                        new SealShard.Holdings(page, !receipts.runsSinceEmpty().isEmpty()));
     }
 
     private CompletableFuture<ReadBlocks.Joined> read(BlockStore store, ReadBlocks request) {

@@ -9,6 +9,7 @@ import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.Registry.Server;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.loglet.Survey;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -75,6 +76,11 @@ public final class BrokerBackend implements Backend {
     @Override
     public Loglet loglet(SegmentId segment, Placement placement) {
         return new BrokerLoglet(peers, outbox, repairs, segment, placement);
+    }
+
+    @Override
+    public CompletableFuture<Survey> survey(int shard, int belowEpoch) {
+        return new BrokerSurvey(peers, repairs, shard, belowEpoch).run();
     }
 
     @Override

@@ -48,6 +48,14 @@ final class Placements {
         return List.copyOf(holders.subList(staying.size(), holders.size()));
     }
 
+    /** These holders and the best others, whatever their state, to make three. */
+    static Placement completing(int shard, List<Holder> given, List<Server> servers) {
+        List<Holder> holders = new ArrayList<>(given);
+        fill(byHash(shard), holders, servers, server -> !server.isRetiring(), Placements::absent);
+        fill(byHash(shard), holders, servers, server -> true, Placements::absent);
+        return new Placement(List.copyOf(holders));
+    }
+
     /** Whether all of a placement's holders are written to, in as many zones as the other's. */
     static boolean isAsSafe(Placement one, Placement other, List<Server> servers) {
         return one.holders().stream().allMatch(holder -> holder.incarnation() != ABSENT)
@@ -75,7 +83,7 @@ final class Placements {
         return holders.size() == COPIES ? Optional.of(new Placement(List.copyOf(holders))) : Optional.empty();
     }
 
-    private static Holder absent(Server server) {
+    static Holder absent(Server server) {
         return new Holder(server.name(), ABSENT);
     }
 

@@ -89,10 +89,11 @@ final class Reconciler {
                 unsettled.remove(segment.id());
             }
         }
-        if (unended == 0) {
+        boolean knowsAllEnds = unended == 0 && !registry.isRebuilding();
+        if (knowsAllEnds) {
             receipts.forgetEarlierRuns();
         }
-        if (unended == 0 && shortNow.isEmpty()) {
+        if (knowsAllEnds && shortNow.isEmpty()) {
             store.releaseSalvaged();
         }
         shortBefore = shortNow;

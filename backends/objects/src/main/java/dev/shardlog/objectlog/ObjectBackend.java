@@ -5,16 +5,19 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.loglet.Survey;
 import dev.shardlog.objectlog.client.ServiceHealth;
 import dev.shardlog.objectlog.client.ServiceLink;
 import dev.shardlog.objectlog.service.RecoveryOwners;
 import dev.shardlog.objectlog.service.ServiceMessages;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.SealUploads;
+import dev.shardlog.objectlog.service.ServiceMessages.SurveyUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.Tail;
 import dev.shardlog.objectlog.service.ServiceMessages.UploadInReserve;
 import dev.shardlog.runtime.Done;
@@ -23,6 +26,7 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +91,32 @@ public final class ObjectBackend implements Backend {
     public Loglet loglet(SegmentId segment, Placement placement) {
         require(placement.holders().size() == 1, "a segment in an object log has one holder");
         return new ObjectLoglet(segment, placement.holders().getFirst());
+    }
+
+    /** Nothing is deleted from a bucket before the metadata's archive says so. So a segment that is known to have ended is still there. */
+    @Override
+    public CompletableFuture<Survey> survey(int shard, int belowEpoch) {
+        List<Survey.Item> items = new ArrayList<>();
+        for (Registry.Linked known : registry.segments(shard)) {
+            if (known.fate() instanceof Fate.Ended(long length)) {
+                items.add(new Survey.Item(known.id(), known.placement(), length, null));
+            }
+        }
+        if (registry.servers().stream()
+                .allMatch(server -> server.leaving() && server.liveness() == Registry.Liveness.LOST)) {
+            return CompletableFuture.completedFuture(new Survey(items, List.of()));
+        }
+        // All writers ask the same service, so that one scan serves every shard.
+        return those(ServiceLink::works).stream()
+                .findFirst()
+                .map(server -> link(server.holder())
+                        .call(server.address(), new SurveyUploads(shard, belowEpoch), Loglet.SEAL_TIMEOUT))
+                .orElseGet(() -> failedFuture(Failure.retryable("an object-log service to search the bucket")))
+                .thenApply(open -> {
+                    open.segments().forEach(item -> sealed.putLast(item.id(), loop.nowNs()));
+                    items.addAll(open.segments());
+                    return new Survey(items, List.of());
+                });
     }
 
     /** Only the service knows whether the store is full. */

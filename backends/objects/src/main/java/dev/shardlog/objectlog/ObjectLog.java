@@ -7,6 +7,7 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.catalog.BucketScans;
+import dev.shardlog.objectlog.catalog.BucketSurvey;
 import dev.shardlog.objectlog.catalog.Fences;
 import dev.shardlog.objectlog.catalog.PackFinder;
 import dev.shardlog.objectlog.catalog.SealRelay;
@@ -25,6 +26,7 @@ import dev.shardlog.objectlog.service.ServiceMessages.Progress;
 import dev.shardlog.objectlog.service.ServiceMessages.Pulse;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.SealUploads;
+import dev.shardlog.objectlog.service.ServiceMessages.SurveyUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.Tail;
 import dev.shardlog.objectlog.service.ServiceMessages.UploadBlocks;
 import dev.shardlog.objectlog.service.ServiceMessages.UploadInReserve;
@@ -90,6 +92,7 @@ public final class ObjectLog {
                 UploadInReserve.class,
                 request -> intakeOf(request.incarnation()).storeInReserve(request));
         network.serve(SealUploads.class, this::seal);
+        network.serve(SurveyUploads.class, new BucketSurvey(context, surveys)::of);
         SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
         network.serve(ReadUploads.class, read -> watched(reader.read(read)));
         network.serve(ProbeUploader.class, probe -> pulse());

@@ -133,6 +133,7 @@ public sealed interface Command
                     throw Failure.conflict("'" + key + "' has changed");
                 }
             });
+            writes.forEach((key, bytes) -> SnapshotPointers.requireOutsideGaps(draft.before, key, bytes));
             removals.forEach(draft.values()::remove);
             writes.forEach((key, bytes) -> draft.values().put(key, new Stored(draft.version(), bytes)));
         }

@@ -1,15 +1,20 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.log.Gap;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the state machine reads of the pointers to partitions' snapshots, which the indexers write. */
 public final class SnapshotPointers {
     public static final String PREFIX = "snapshots/";
 
     /** The part of a pointer that is read here. */
-    record Standing(boolean damaged) {}
+    record Standing(boolean damaged, long @Nullable [] positions) {}
 
     private SnapshotPointers() {}
 
@@ -20,6 +25,46 @@ public final class SnapshotPointers {
     static boolean isDamaged(ClusterState state, Partition partition) {
         Stored stored = state.values().get(keyOf(partition));
         return stored != null && Wire.decode(stored.bytes(), Standing.class).damaged();
+    }
+
+    /** Where a new replica of a partition starts to read a shard. Until it has a snapshot, a new partition starts from the old one's. */
+    public static long positionOf(ClusterState state, int partition, int shard) {
+        return Stream.concat(state.layout().find(partition).stream(), state.layout().partitions().stream())
+                .filter(each -> each.shards().contains(shard))
+                .flatMap(each -> Stream.ofNullable(state.values().get(keyOf(each)))
+                        .map(stored -> positionIn(stored.bytes(), each, shard)))
+                .findFirst()
+                .orElse(0L);
+    }
+
+    private static long positionIn(byte[] pointer, Partition partition, int shard) {
+        long[] positions = Wire.decode(pointer, Standing.class).positions();
+        return positions == null ? 0 : positions[partition.shards().indexOf(shard)];
+    }
+
+    /** Replicas cross a gap from their snapshot's position, so a new snapshot must pass all gaps or none. Other keys pass. */
+    static void requireOutsideGaps(ClusterState state, String key, byte[] pointer) {
+        if (!key.startsWith(PREFIX)) {
+            return;
+        }
+        state.layout().all().filter(each -> keyOf(each).equals(key)).forEach(partition -> {
+            for (int shard : partition.shards()) {
+                List<Gap> gaps = state.shard(shard).chain().gaps();
+                if (!gaps.isEmpty()
+                        && stopsAmong(
+                                gaps,
+                                positionOf(state, partition.id(), shard),
+                                positionIn(pointer, partition, shard))) {
+                    throw Failure.conflict("the snapshot may have writes that shard " + shard + " has lost");
+                }
+            }
+        });
+    }
+
+    private static boolean stopsAmong(List<Gap> gaps, long before, long after) {
+        return after != before
+                && after < gaps.getLast().to()
+                && gaps.stream().anyMatch(gap -> before < gap.to() && gap.from() < after);
     }
 
     /** A replica that is down may have lost its files, and no running one would find damage to the snapshot. */

@@ -7,6 +7,7 @@ import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -19,8 +20,8 @@ import java.util.List;
  * </pre>
  *
  * {@code rules} is {@link LogRecord#rules}, and {@code skipped} is {@link LogRecord#skippedMicros}.
- * The extensions are room for facts about a batch that a reader may skip, such
- * as the segment that an opening batch follows; none is written yet. Layout 2 lacks bytes 24 to 31, and has skipped
+ * The extensions are room for facts about a batch that a reader may skip, which
+ * a first byte tells apart: an opening batch has its {@link Origin}, and one that is sent during a roll says so. Layout 2 lacks bytes 24 to 31, and has skipped
  * nothing. Layout 1 also lacks bytes 21 to 23, and has the first rules.
  *
  * <p>Now and then a batch carries a checkpoint of the producer table, and every batch names the position of the newest one
@@ -30,6 +31,11 @@ import java.util.List;
  */
 public record Batch(long position, Block block) {
     static final byte[] NO_CHECKPOINT = {};
+
+    static final byte[] NO_EXTENSION = {};
+
+    /** The positions before its segment were not all durable yet. */
+    static final byte[] SENT_IN_ROLL = {2};
 
     private static final byte FIRST_LAYOUT = 1;
     private static final byte LAYOUT = 3;
@@ -42,8 +48,9 @@ public record Batch(long position, Block block) {
     private static final int HEADER_BYTES = 32;
 
     /** The array for {@link Block#frame}. */
-    static byte[] encode(int rules, Now time, long newestCheckpoint, byte[] checkpoint, List<Entry> entries) {
-        int size = Block.HEADER_BYTES + HEADER_BYTES + checkpoint.length;
+    static byte[] encode(
+            int rules, Now time, long newestCheckpoint, byte[] extension, byte[] checkpoint, List<Entry> entries) {
+        int size = Block.HEADER_BYTES + HEADER_BYTES + extension.length + checkpoint.length;
         for (Entry entry : entries) {
             size += entry.size();
         }
@@ -53,8 +60,9 @@ public record Batch(long position, Block block) {
                 .putLong(newestCheckpoint)
                 .putInt(checkpoint.length)
                 .put((byte) rules)
-                .putChar((char) 0)
+                .putChar((char) extension.length)
                 .putLong(time.skippedMicros())
+                .put(extension)
                 .put(checkpoint);
         for (Entry entry : entries) {
             entry.copyTo(out);
@@ -107,6 +115,30 @@ public record Batch(long position, Block block) {
         return payload().getLong(NEWEST_CHECKPOINT_AT);
     }
 
+    byte[] extension() {
+        ByteBuffer payload = payload();
+        byte[] extension = new byte[payload.get(0) == FIRST_LAYOUT ? 0 : payload.getChar(EXTENSIONS_SIZE_AT)];
+        payload.get(checkpointAt(payload) - extension.length, extension);
+        return extension;
+    }
+
+    boolean wasSentInRoll() {
+        return Arrays.equals(extension(), SENT_IN_ROLL);
+    }
+
+    /** Whether it has a piece of a checkpoint, and no writes. The block need not be a batch at all. */
+    boolean isOpening() {
+        ByteBuffer payload = block.payload().slice();
+        return payload.limit() > RULES_AT
+                && hasKnownLayout(payload)
+                && checkpointAt(payload) < payload.limit()
+                && payload.getInt(CHECKPOINT_SIZE_AT) == payload.limit() - checkpointAt(payload);
+    }
+
+    private static boolean hasKnownLayout(ByteBuffer payload) {
+        return payload.get(0) >= FIRST_LAYOUT && payload.get(0) <= LAYOUT;
+    }
+
     ByteBuffer checkpoint() {
         ByteBuffer payload = payload();
         return payload.slice(checkpointAt(payload), payload.getInt(CHECKPOINT_SIZE_AT));
@@ -137,7 +169,7 @@ public record Batch(long position, Block block) {
 
     private ByteBuffer payload() {
         ByteBuffer payload = block.payload().slice();
-        require(payload.get(0) >= FIRST_LAYOUT && payload.get(0) <= LAYOUT, "a batch has a known layout");
+        require(hasKnownLayout(payload), "a batch has a known layout");
         return payload;
     }
 }

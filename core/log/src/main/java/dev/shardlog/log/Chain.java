@@ -63,6 +63,15 @@ public record Chain(
         return segments.isEmpty() ? 0 : segments.getFirst().start();
     }
 
+    /** The head, or the end of the gaps that begin there. */
+    public long firstReadable() {
+        long position = head();
+        for (Gap gap = gapAt(position); gap != null; gap = gapAt(position)) {
+            position = gap.to();
+        }
+        return position;
+    }
+
     public @Nullable Segment open() {
         return segments.isEmpty() ? null : segments.getLast();
     }
@@ -122,6 +131,11 @@ public record Chain(
 
     public boolean isRebuilding() {
         return rebuild != null;
+    }
+
+    /** Whether it is marked for a rebuild that leaves a gap. */
+    public boolean acceptsLoss() {
+        return rebuild != null && rebuild.acceptsLoss();
     }
 
     /** A rebuild cannot know what a lost broker held. So by declaring two of them lost, an operator accepts a gap. */

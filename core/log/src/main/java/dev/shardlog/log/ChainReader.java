@@ -5,6 +5,7 @@ import static dev.shardlog.runtime.Invariants.require;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.Survey;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
@@ -36,6 +37,16 @@ public final class ChainReader {
     /** See {@link Backend#storeInReserve}. */
     CompletableFuture<Done> storeInReserve(Segment segment, List<Block> blocks) {
         return backends.apply(segment.backend()).storeInReserve(segment.id(), segment.placement(), blocks);
+    }
+
+    /** See {@link Backend#survey}. */
+    CompletableFuture<Survey> survey(String backend, int shard, int belowEpoch) {
+        return backends.apply(backend).survey(shard, belowEpoch);
+    }
+
+    /** The block that covers an offset of an ended segment. */
+    CompletableFuture<Batch> blockAt(Segment segment, long offset) {
+        return blocks(segment, offset, segment.length(), 1).thenApply(List::getFirst);
     }
 
     /** The batches that open a segment, each with a piece of its checkpoint and no entries. */

@@ -1,5 +1,7 @@
 package dev.shardlog.log;
 
+import dev.shardlog.runtime.Failure;
+
 /**
  * Positions that a shard's log skips, because they may have been given to writes that are lost. Only a loss that an operator has
  * accepted leaves one. It lies between the end of one segment and the start of the next.
@@ -12,6 +14,14 @@ public record Gap(long from, long to) {
 
     /** Skipped when two brokers of an open segment are lost. No segment holds so many positions. */
     public static final long AFTER_LOST_BROKERS = 1L << 32;
+
+    /** What a reader is told who asks for one of its positions. */
+    public Failure failure(int shard) {
+        return new Failure(
+                Failure.Kind.GONE,
+                "shard " + shard + " skips positions " + from + "-" + (to - 1)
+                        + " after an accepted loss; its log goes on at position " + to);
+    }
 
     public boolean contains(long position) {
         return from <= position && position < to;

@@ -118,7 +118,7 @@ final class ProducerTable {
     }
 
     /** The clock of a new owner. It goes on from the last batch, or from the checkpoint if the shard was idle until then. */
-    ShardClock resumeClock(Loop loop, ShardLog.Owner owner, long lastTimestamp) {
+    ShardClock resumeClock(Loop loop, LogOwner owner, long lastTimestamp) {
         times.beginIfEmpty(lastTimestamp);
         long checkpointMicros = keysKeptSince == 0 ? 0 : keysKeptSince + KeyTable.KEPT_MICROS;
         return new ShardClock(loop, owner, Math.max(lastTimestamp, checkpointMicros), times.skippedMicros());

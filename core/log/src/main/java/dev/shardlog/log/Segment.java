@@ -1,5 +1,7 @@
 package dev.shardlog.log;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement;
@@ -84,6 +86,27 @@ public record Segment(
     /** The first position that the segment does not hold, if it has ended. */
     public OptionalLong endPosition() {
         return end == null ? OptionalLong.empty() : OptionalLong.of(positionAfter(end.length()));
+    }
+
+    /** How many offsets it has, once it has ended. */
+    long length() {
+        return requireNonNull(end).length();
+    }
+
+    /** The {@link #endPosition} of a segment that has ended. */
+    long reach() {
+        return positionAfter(length());
+    }
+
+    /** An ended segment without its positions from this one on. */
+    Segment endingAt(long position) {
+        return position >= reach()
+                ? this
+                : ended(new End(offsetOf(position), requireNonNull(end).atMicros(), 0));
+    }
+
+    Segment reopened() {
+        return new Segment(id, copy, backend, placement, start, extraBlocks, checkpointed, null);
     }
 
     /** Whether it has ended with writes in it, and a takeover did not learn its size. */

@@ -18,7 +18,7 @@ final class ShardClock {
     private static final long TOLERATED_MICROS = TimeUnit.SECONDS.toMicros(1);
 
     private final Loop loop;
-    private final ShardLog.Owner owner;
+    private final LogOwner owner;
     private long lastMicros;
     private long lastNs;
     private long skippedMicros;
@@ -26,7 +26,7 @@ final class ShardClock {
     /** What it has lately gained on the monotonic clock, and not skipped. */
     private long gainedMicros;
 
-    ShardClock(Loop loop, ShardLog.Owner owner, long lastMicros, long skippedMicros) {
+    ShardClock(Loop loop, LogOwner owner, long lastMicros, long skippedMicros) {
         this.skippedMicros = skippedMicros;
         this.loop = loop;
         this.owner = owner;

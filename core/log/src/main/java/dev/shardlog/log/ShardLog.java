@@ -8,7 +8,6 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.LastEntries;
-import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -32,40 +31,14 @@ import org.jspecify.annotations.Nullable;
  * committed the old backend need not answer at all.
  */
 public final class ShardLog {
-    /** Hears from the log, on its loop. */
-    public interface Owner {
-        /** Entries are staged, and {@link #flush} should be called soon. */
-        void staged(ShardLog log);
-
-        /** Called in order of position, before the batch's writes are acknowledged. */
-        void released(ShardLog log, Batch batch);
-
-        /** There is a {@link #proposal} or a {@link #newCheckpoint} to commit, or the segment has broken. */
-        void needsAttention(ShardLog log);
-
-        /** The log has become writable ahead of its first link. */
-        void opened(ShardLog log);
-
-        /** Whether there is memory to remember a new entry. If so, it is logged. */
-        boolean mayRemember(Entry entry, boolean isProducerKnown);
-
-        /** Whether there is memory to send a checkpoint of this size with a batch. If so, it is sent. */
-        boolean mayCheckpoint(int bytes);
-
-        /** The cluster's time. */
-        long nowMicros();
-
-        /** The {@link LogRecord#rules} of what is logged now. */
-        int rules();
-    }
-
     private static final int BATCH_BYTES = 256 << 10;
 
     private final Loop loop;
     private final ChainReader reader;
-    private final Owner owner;
+    private final LogOwner owner;
     private final int shard;
     private final int epoch;
+    private final Origin.Epoch beginning;
     private final ProducerTable producers;
     private final ShardClock clock;
     private final Supplier<Now> now;
@@ -92,10 +65,10 @@ public final class ShardLog {
             Loop loop,
             ChainReader reader,
             LogTuning tuning,
-            Owner owner,
+            LogOwner owner,
             int shard,
             int epoch,
-            Takeover.Inheritance inheritance,
+            Inheritance inheritance,
             Destination first,
             @Nullable Segment announcement) {
         this.loop = loop;
@@ -103,24 +76,25 @@ public final class ShardLog {
         this.owner = owner;
         this.shard = shard;
         this.epoch = epoch;
+        this.beginning = inheritance.beginning();
         this.producers = inheritance.producers;
         this.clock = producers.resumeClock(loop, owner, inheritance.timestamp);
         this.now = clock::now;
         this.stamped = new Now(
                 owner.nowMicros(), inheritance.timestamp, producers.times().skippedMicros());
-        this.queue = new WriteQueue(inheritance.end());
+        this.queue = new WriteQueue(inheritance.start());
         this.checkpoints = new CheckpointSchedule(producers, tuning, owner::mayCheckpoint);
         this.onReleased = batch -> owner.released(this, batch);
-        List<byte[]> opening = opening(inheritance.end());
+        List<byte[]> opening = opening(inheritance.start());
         // A later takeover must know how many blocks to look for, so an announced segment opens with one.
-        boolean isUsed = announcement != null && Destination.of(announcement).equals(first) && opening.size() == 1;
+        // It takes that segment's start for the end of the one before, so no gap may lie between them.
+        boolean isUsed = announcement != null
+                && Destination.of(announcement).equals(first)
+                && opening.size() == 1
+                && inheritance.start() == inheritance.end();
         this.segmentsOpened = announcement == null || isUsed ? 0 : 1;
-        OpenSegment next = open(first, inheritance.end(), opening);
-        Segment last = inheritance.last;
-        this.state = new LogState.Linking(
-                new Link(
-                        last == null ? null : last.id(), end(inheritance.length, 0), next.segment, inheritance.adopted),
-                next);
+        OpenSegment next = open(first, inheritance.start(), opening, inheritance.last, inheritance.start());
+        this.state = new LogState.Linking(inheritance.linkTo(next.segment, owner.nowMicros()), next);
         owner.needsAttention(this);
     }
 
@@ -194,7 +168,9 @@ public final class ShardLog {
             return;
         }
         byte[] checkpoint = checkpoints.forNextBatch(queue);
-        byte[] array = Batch.encode(owner.rules(), stamped, checkpoints.newest(), checkpoint, queue.staged());
+        byte[] extension = state instanceof LogState.Rolling ? Batch.SENT_IN_ROLL : Batch.NO_EXTENSION;
+        byte[] array =
+                Batch.encode(owner.rules(), stamped, checkpoints.newest(), extension, checkpoint, queue.staged());
         Batch batch = new Batch(queue.flushed(), current.append((int) (queue.next() - queue.flushed()), array));
         OpenSegment bridged = state.bridged();
         if (bridged != null) {
@@ -271,7 +247,8 @@ public final class ShardLog {
         Segment segment = Segment.open(newSegmentId(), at.backend(), at.placement(), start)
                 .openingWith(opening.size());
         List<Block> blocks = new ArrayList<>();
-        opening.forEach(piece -> blocks.add(Block.frame(segment.id(), blocks.size(), 1, openingBatch(piece))));
+        Origin origin = Origin.of(segment, old.segment, start, beginning);
+        opening.forEach(piece -> blocks.add(Block.frame(segment.id(), blocks.size(), 1, openingBatch(origin, piece))));
         int bytes = Block.sizeOf(blocks);
         return reader.storeInReserve(segment, blocks).thenRun(() -> {
             if (canCut() && current().equals(old) && old.durableUntil() == start) {
@@ -299,7 +276,7 @@ public final class ShardLog {
 
     private void bridge(Destination to, long length, long bytes) {
         long start = current().segment.positionAfter(length);
-        bridge(open(to, start, opening(start)), length, bytes);
+        bridge(open(to, start, opening(start), segment(), current().durableUntil()), length, bytes);
     }
 
     private void bridge(OpenSegment next, long length, long bytes) {
@@ -319,19 +296,20 @@ public final class ShardLog {
     }
 
     /** Begins a segment with its checkpoint, and with the pending batches from its start on. */
-    private OpenSegment open(Destination at, long start, List<byte[]> opening) {
+    private OpenSegment open(Destination at, long start, List<byte[]> opening, @Nullable Segment before, long durable) {
         Segment segment = Segment.open(newSegmentId(), at.backend(), at.placement(), start)
                 .openingWith(opening.size());
         OpenSegment opened = new OpenSegment(segment, reader.loglet(segment), loop.nowNs(), this::advance);
+        Origin origin = Origin.of(segment, before, durable, beginning);
         for (byte[] piece : opening) {
-            opened.append(1, openingBatch(piece));
+            opened.append(1, openingBatch(origin, piece));
         }
         carryPending(opened);
         return opened;
     }
 
-    private byte[] openingBatch(byte[] piece) {
-        return Batch.encode(owner.rules(), stamped, -1, piece, List.of());
+    private byte[] openingBatch(Origin origin, byte[] piece) {
+        return Batch.encode(owner.rules(), stamped, -1, origin.encode(), piece, List.of());
     }
 
     private void carryPending(OpenSegment into) {

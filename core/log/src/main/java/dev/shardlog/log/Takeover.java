@@ -1,6 +1,7 @@
 package dev.shardlog.log;
 
 import static dev.shardlog.runtime.Invariants.require;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,6 +10,7 @@ import dev.shardlog.protocol.Entry;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a new owner does before it writes: seal the open segment, find its tail, and rebuild the producer table as of
@@ -25,36 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Or if its first segment, which the chain has announced meanwhile, gets its checkpoint. That names the segment's start,
  * and so the end. A later takeover therefore looks in an announced segment first, and adopts it if it finds that block.
+ *
+ * <p>A chain from recovered metadata may lack segments, which a {@link ChainRebuild} finds first.
  */
 public final class Takeover {
     private static final int REPLAY_BYTES = 4 << 20;
 
     /** Usually all there is to replay, and a backend may serve a small read ahead of bulk ones. */
     private static final int FIRST_REPLAY_BYTES = 256 << 10;
-
-    /** Where the last owner stopped. Nothing in it may be shown to a client until the first link has committed. */
-    public static final class Inheritance {
-        final @Nullable Segment last;
-        final long length;
-        final ProducerTable producers;
-        long timestamp;
-
-        /** The link to {@link #last}, if the chain has only announced that segment. */
-        @Nullable
-        Link adopted;
-
-        private Inheritance(@Nullable Segment last, long length, ProducerTable producers, long timestamp) {
-            this.last = last;
-            this.length = length;
-            this.producers = producers;
-            this.timestamp = timestamp;
-        }
-
-        /** The position that the next write would get. */
-        public long end() {
-            return last == null ? 0 : last.positionAfter(length);
-        }
-    }
 
     private final Loop loop;
     private final Chain chain;
@@ -64,8 +43,7 @@ public final class Takeover {
     private final LongConsumer memory;
 
     /** @param memory is told how many bytes the takeover now needs, and throws a transient {@link Failure} if it must wait */
-    public Takeover(
-            Loop loop, Chain chain, ChainReader reader, LogTuning tuning, ShardLog.Owner owner, LongConsumer memory) {
+    public Takeover(Loop loop, Chain chain, ChainReader reader, LogTuning tuning, LogOwner owner, LongConsumer memory) {
         this.memory = memory;
         this.loop = loop;
         this.chain = chain;
@@ -80,10 +58,33 @@ public final class Takeover {
      */
     public CompletableFuture<Inheritance> run() {
         Segment last = chain.open();
-        if (last == null) {
-            return completedFuture(new Inheritance(null, 0, new ProducerTable(tuning), 0));
-        }
-        return completedFuture(last).thenCompose(this::inherit).exceptionally(error -> {
+        return last == null ? completedFuture(nothing()) : guarded(() -> inherit(last));
+    }
+
+    /** The same, for a chain that is marked for a rebuild. */
+    public CompletableFuture<Inheritance> rebuild(RebuildScope scope) {
+        RebuildMark mark = requireNonNull(chain.rebuild());
+        return guarded(() -> new ChainRebuild(chain, reader, tuning, scope, nowMicros)
+                .run()
+                .thenCompose(all -> all.isEmpty()
+                        ? completedFuture(nothing())
+                        : restore(
+                                allButLast(all),
+                                all.getLast().reopened(),
+                                all.getLast().length()))
+                .thenApply(found -> found.replacing(chain, mark)));
+    }
+
+    private Inheritance nothing() {
+        return new Inheritance(List.of(), null, 0, new ProducerTable(tuning), 0);
+    }
+
+    private static List<Segment> allButLast(List<Segment> segments) {
+        return segments.subList(0, segments.size() - 1);
+    }
+
+    private static CompletableFuture<Inheritance> guarded(Supplier<CompletableFuture<Inheritance>> steps) {
+        return completedFuture(steps).thenCompose(Supplier::get).exceptionally(error -> {
             Throwable cause =
                     error instanceof CompletionException ? requireNonNullElse(error.getCause(), error) : error;
             throw switch (cause) {
@@ -96,7 +97,8 @@ public final class Takeover {
 
     private CompletableFuture<Inheritance> inherit(Segment open) {
         CompletableFuture<Long> tail = findTail(reader.loglet(open));
-        Supplier<CompletableFuture<Inheritance>> fromOpen = () -> tail.thenCompose(length -> rebuild(open, length));
+        Supplier<CompletableFuture<Inheritance>> fromOpen =
+                () -> tail.thenCompose(length -> restore(allButLast(chain.segments()), open, length));
         Segment announced = chain.announced();
         if (announced == null || announced.id().epoch() == chain.epoch()) {
             return fromOpen.get();
@@ -114,14 +116,14 @@ public final class Takeover {
             // The checkpoint of a segment with no writes may not be durable, and the adopted one makes it needless.
             long openLength = start > open.start() || open.checkpointed() ? open.offsetOf(start) : 0;
             Segment next = Segment.open(announced.id(), announced.backend(), announced.placement(), start);
-            return rebuild(next, length).thenApply(found -> {
-                found.adopted = new Link(open.id(), new Segment.End(openLength, nowMicros, 0), next);
-                return found;
-            });
+            Link link = new Link(open.id(), new Segment.End(openLength, nowMicros, 0), next);
+            List<Segment> ended = new ArrayList<>(allButLast(chain.segments()));
+            ended.add(open.ended(link.end()));
+            return restore(ended, next, length).thenApply(found -> found.adopting(link));
         });
     }
 
-    private static Failure broken(String waitsFor) {
+    static Failure broken(String waitsFor) {
         return new Failure(Failure.Kind.INTERNAL, waitsFor);
     }
 
@@ -143,7 +145,8 @@ public final class Takeover {
         }
     }
 
-    private CompletableFuture<Inheritance> rebuild(Segment last, long length) {
+    /** Restores the producer table as of the end of {@code last}. */
+    private CompletableFuture<Inheritance> restore(List<Segment> ended, Segment last, long length) {
         boolean hasCheckpoint = length >= last.openingLength();
         if (length < 0 || (last.checkpointed() && !hasCheckpoint)) {
             throw broken("segment " + last.id() + ", which was durable, but backend '" + last.backend() + "' has "
@@ -152,31 +155,36 @@ public final class Takeover {
         long end = last.positionAfter(length);
         Optional<Segment> source = hasCheckpoint
                 ? Optional.of(last)
-                : chain.segments().reversed().stream()
-                        .filter(Segment::checkpointed)
-                        .findFirst();
+                : ended.reversed().stream().filter(Segment::checkpointed).findFirst();
         if (source.isEmpty()) {
             return completedFuture(
                     end == 0
-                            ? new Inheritance(last, length, new ProducerTable(tuning), 0)
-                            : withoutCheckpoint(last, length));
+                            ? new Inheritance(ended, last, length, new ProducerTable(tuning), 0)
+                            : withoutCheckpoint(ended, last, length));
         }
-        return newestCheckpoint(source.get(), end).thenCompose(pieces -> {
+        // A gap may lie between the two.
+        long written = source.get().endPosition().orElse(end);
+        return newestCheckpoint(source.get(), written).thenCompose(pieces -> {
             ByteBuffer checkpoint = Batch.checkpointIn(pieces);
             long asOf = ProducerTable.asOf(checkpoint);
             ProducerTable producers = ProducerTable.restore(tuning, checkpoint, nowMicros);
-            Inheritance found =
-                    new Inheritance(last, length, producers, pieces.getFirst().timestamp());
-            return replay(found, source.get(), asOf, end, FIRST_REPLAY_BYTES);
+            Inheritance found = new Inheritance(
+                    ended, last, length, producers, pieces.getFirst().timestamp());
+            return replay(found, source.get(), asOf, written, FIRST_REPLAY_BYTES);
         });
     }
 
     /**
      * Release 0.2.0 could clean up a shard's only checkpoint, though no write that a consumer needed. The shard goes on
-     * without it once its idempotency keys have expired, and refuses the producers that it may have known.
+     * without it once its idempotency keys have expired, and refuses the producers that it may have known. An accepted loss
+     * may have taken the checkpoint too, and then the keys are part of that loss.
      */
-    private Inheritance withoutCheckpoint(Segment last, long length) {
-        long endedMicros = chain.segments().stream()
+    private Inheritance withoutCheckpoint(List<Segment> ended, Segment last, long length) {
+        ProducerTable producers = ProducerTable.forgetting(tuning, nowMicros);
+        if (chain.acceptsLoss() || !chain.gaps().isEmpty()) {
+            return new Inheritance(ended, last, length, producers, nowMicros);
+        }
+        long endedMicros = ended.stream()
                 .map(Segment::end)
                 .filter(Objects::nonNull)
                 .mapToLong(Segment.End::atMicros)
@@ -185,10 +193,9 @@ public final class Takeover {
         if (Math.abs(nowMicros - endedMicros) < KeyTable.KEPT_MICROS) {
             throw broken("its idempotency keys to expire, since it has no checkpoint of its producers");
         }
-        ProducerTable producers = ProducerTable.forgetting(tuning, nowMicros);
         // The date may be wrong, in either direction.
         producers.distrustUntil(endedMicros);
-        return new Inheritance(last, length, producers, endedMicros);
+        return new Inheritance(ended, last, length, producers, endedMicros);
     }
 
     /** A batch that a cut carried over may point at, or hold, a checkpoint older than the segment's own first one. */

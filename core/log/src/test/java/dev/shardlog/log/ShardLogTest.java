@@ -32,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard's owners in turn, on a backend in memory that a test can tamper with. */
-class ShardLogTest implements ShardLog.Owner, Backend {
+class ShardLogTest implements LogOwner, Backend {
     private record Answer(Verdict verdict, long position, long timestamp) {}
 
     private static final Destination HERE = new Destination("memory", new Placement(List.of()));
@@ -48,7 +48,7 @@ class ShardLogTest implements ShardLog.Owner, Backend {
 
     private ShardLog takeOver() {
         chain = chain.nextEpoch();
-        Takeover.Inheritance found = world.await(new Takeover(node, chain, reader, tuning, this, bytes -> {}).run());
+        Inheritance found = world.await(new Takeover(node, chain, reader, tuning, this, bytes -> {}).run());
         log = new ShardLog(node, reader, tuning, this, 0, chain.epoch(), found, HERE, null);
         link();
         return log;

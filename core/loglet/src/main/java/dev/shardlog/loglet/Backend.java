@@ -23,6 +23,18 @@ public interface Backend {
 
     Loglet loglet(SegmentId segment, Placement placement);
 
+    /**
+     * Seals and lists every segment of a shard that is stored here and is not dead, whether or not the metadata knows it. Each length
+     * is as {@link Loglet#findTail} would give it, unless the survey says why it may not be. It fails transiently while a server that
+     * it needs is silent.
+     *
+     * <p>It is for a recovery of the metadata: the runs of all servers that took appends below {@code belowEpoch} must be over. Later
+     * epochs are left alone.
+     */
+    default CompletableFuture<Survey> survey(int shard, int belowEpoch) {
+        return CompletableFuture.failedFuture(Failure.retryable("this backend cannot list its segments"));
+    }
+
     /** Where {@link #storeInReserve} is worth a try, since appends may be failing only for lack of space. */
     default Optional<Placement> placeIfFull(int shard) {
         return Optional.empty();

@@ -5,6 +5,7 @@ import dev.shardlog.runtime.Done;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -57,6 +58,11 @@ public interface Registry {
 
     Fate fate(SegmentId segment);
 
+    /** Whether some chain may lack segments that were linked, because the metadata was recovered and no takeover has rebuilt it yet. */
+    default boolean isRebuilding() {
+        return false;
+    }
+
     /** How long an ended segment lives even if no reader needs it. A hint for how to store it, and no promise. */
     Duration retention();
 
@@ -85,6 +91,9 @@ public interface Registry {
 
     /** Stores a permanent fence against a run of a server. */
     CompletableFuture<Done> fence(long incarnation);
+
+    /** The runs that are over and may hold open segments: those that are fenced, and those that a new run has replaced. */
+    Set<Long> pastIncarnations();
 
     /** Sees every fence stored before this call began, or fails transiently. Calls are batched. */
     CompletableFuture<Boolean> isFenced(long incarnation);

@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.log.Batch;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.ChainReader;
+import dev.shardlog.log.Gap;
 import dev.shardlog.log.Mark;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Backend;
@@ -72,7 +73,7 @@ public final class LogReader implements TailSource {
 
     /**
      * Returns released writes from {@code from} on, or an empty page if there are none after {@code wait}. It fails with
-     * {@code GONE} below the head, and transiently while the writes cannot be reached. It never skips.
+     * {@code GONE} below the head and in a {@link Gap}, and transiently while the writes cannot be reached. It never skips.
      *
      * @param labelled whether the page must name its segment; such a read also waits for a link in flight, and is empty only
      *     if its writer is confirmed to own the shard still
@@ -281,7 +282,10 @@ public final class LogReader implements TailSource {
         Chain chain = chainOf(read);
         Segment segment = chain.covering(cursor.from());
         long until = segment == null ? 0 : ChainReader.readableUntil(segment, mark);
-        if (cursor.from() < chain.head()) {
+        Gap gap = chain.gapAt(cursor.from());
+        if (gap != null) {
+            read.page().completeExceptionally(gap.failure(cursor.shard()));
+        } else if (cursor.from() < chain.head()) {
             read.page()
                     .completeExceptionally(new Failure(
                             Failure.Kind.GONE,

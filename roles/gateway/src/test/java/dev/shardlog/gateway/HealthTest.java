@@ -162,8 +162,8 @@ class HealthTest {
         assertThat(served.api.declareLost("broker-1").join().gone()).isEmpty();
         assertThat(served.api.declareLost("broker-2").join().gone())
                 .contains("any write of shard 0 from position 7 on that had reached only broker-1, broker-2 is gone."
-                        + " If its writer is gone too, the shard goes on from where broker-3 ends, and would give such a write's"
-                        + " position again. It waits instead if broker-3 has restarted, fell behind or has a gap, or if a writer or"
+                        + " If its writer is gone too, the shard goes on from where broker-3 ends, after a gap in its"
+                        + " positions. It waits instead if broker-3 has restarted, fell behind or has a gap, or if a writer or"
                         + " reader has seen a later position");
         assertThat(served.api.declareLost("broker-3").join().gone())
                 .contains(

@@ -1,14 +1,21 @@
 package dev.shardlog.writer;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.ChainReader;
 import dev.shardlog.log.Destination;
+import dev.shardlog.log.Gap;
+import dev.shardlog.log.Inheritance;
+import dev.shardlog.log.LogOwner;
 import dev.shardlog.log.LogTuning;
+import dev.shardlog.log.RebuildScope;
 import dev.shardlog.log.Segment;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.log.Takeover;
@@ -42,7 +49,7 @@ final class Takeovers {
     private final TailProbe sightings;
     private final BrokerTails brokerTails;
     private final TableBudget tables;
-    private final ShardLog.Owner events;
+    private final LogOwner events;
     private int pausing;
 
     Takeovers(
@@ -53,7 +60,7 @@ final class Takeovers {
             SegmentPolicy policy,
             TailProbe sightings,
             TableBudget tables,
-            ShardLog.Owner events) {
+            LogOwner events) {
         this.tables = tables;
         this.loop = loop;
         this.metadata = metadata;
@@ -101,17 +108,22 @@ final class Takeovers {
             loop.schedule(PAUSE, () -> takeOver(owned));
             return;
         }
-        Chain chain = metadata.state().shard(owned.number).chain();
-        boolean wasInDoubt = Losses.isTailInDoubt(metadata.state(), owned.number);
+        ClusterState state = metadata.state();
+        Chain chain = state.shard(owned.number).chain();
+        boolean wasInDoubt = Losses.isTailInDoubt(state, owned.number);
         loop.when(
                 Done.now()
                         .thenCompose(begun -> {
                             claim(owned, owned.wantedBytes);
-                            return new Takeover(loop, chain, chains, tuning, events, bytes -> claim(owned, bytes))
-                                    .run();
+                            Takeover takeover =
+                                    new Takeover(loop, chain, chains, tuning, events, bytes -> claim(owned, bytes));
+                            return chain.isRebuilding()
+                                    ? takeover.rebuild(scopeOf(state, owned.number))
+                                    : takeover.run();
                         })
-                        .thenCompose(found ->
-                                askWitnesses(owned, found.end(), wasInDoubt).thenApply(none -> found)),
+                        .thenCompose(found -> chain.acceptsLoss()
+                                ? completedFuture(found)
+                                : askWitnesses(owned, found, wasInDoubt).thenApply(none -> found)),
                 found -> resume(owned, found),
                 failure -> {
                     LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());
@@ -125,21 +137,40 @@ final class Takeovers {
                 });
     }
 
+    /** Any object-log service finds what another has stored, but each broker has to be asked. */
+    private static RebuildScope scopeOf(ClusterState state, int shard) {
+        return new RebuildScope(
+                shard,
+                List.copyOf(state.backends().keySet()),
+                place -> state.backends().containsKey(place.backend())
+                        && (state.backend(place.backend()).servedBy() != Role.BROKER
+                                || place.placement().holders().stream()
+                                        .allMatch(holder -> state.members().containsKey(holder.name()))),
+                Duration.ofMillis(state.settings().retentionMillis()));
+    }
+
     /** Many shards that have been stuck for long share a rate of attempts. */
     private Duration pause(OwnedShard owned) {
         long pauseNs = Math.min((loop.nowNs() - owned.gainedNs) / 4, pausing * ATTEMPT_GAP.toNanos());
         return Duration.ofNanos(Math.clamp(pauseNs, PAUSE.toNanos(), BROKEN_PAUSE.toNanos()));
     }
 
-    private CompletableFuture<Done> askWitnesses(OwnedShard owned, long end, boolean wasInDoubt) {
+    private CompletableFuture<Done> askWitnesses(OwnedShard owned, Inheritance found, boolean wasInDoubt) {
         ClusterState state = metadata.state();
+        long end = found.end();
         if (wasInDoubt || Losses.isTailInDoubt(state, owned.number)) {
+            // Every witness of a later write may be gone too.
+            found.skip(Gap.AFTER_LOST_BROKERS);
             return sightings.requireNoneFrom(end, owned, state);
         }
         return askReaders(owned, end, state).thenCompose(none -> brokerTails.requireNoneFrom(end, owned.number, state));
     }
 
     private CompletableFuture<Done> askReaders(OwnedShard owned, long end, ClusterState state) {
+        if (state.shard(owned.number).chain().isRebuilding()) {
+            return sightings.requireNoneBeyondStored(
+                    end, owned.number, state, "the rest of its log, or for 'recover --accept-loss'");
+        }
         if (TailProbe.isTailFromBucket(state, owned.number)) {
             return sightings.requireNoneBeyondStored(end, owned.number, state, "an object that its bucket lacks");
         }
@@ -155,7 +186,7 @@ final class Takeovers {
         tables.claim(owned, bytes);
     }
 
-    private void resume(OwnedShard owned, Takeover.Inheritance found) {
+    private void resume(OwnedShard owned, Inheritance found) {
         if (owned.phase() == OwnedShard.Phase.CLOSED) {
             return;
         }

@@ -11,6 +11,7 @@ import dev.shardlog.cluster.status.AskUnwritable;
 import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.log.Batch;
 import dev.shardlog.log.ChainReader;
+import dev.shardlog.log.LogOwner;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.protocol.Append;
@@ -245,7 +246,7 @@ public final class Writer {
                 .collect(Collectors.joining("; "));
     }
 
-    private final class Events implements ShardLog.Owner {
+    private final class Events implements LogOwner {
         @Override
         public void staged(ShardLog log) {
             staged.add(log);

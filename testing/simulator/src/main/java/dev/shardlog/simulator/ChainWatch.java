@@ -1,7 +1,9 @@
 package dev.shardlog.simulator;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.log.Chain;
+import dev.shardlog.log.Gap;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
 import java.util.HashMap;
@@ -15,6 +17,8 @@ public final class ChainWatch implements Consumer<ClusterState> {
     private final Map<SegmentId, SegmentId> originals = new HashMap<>();
     private final Map<SegmentId, Segment> segments = new HashMap<>();
 
+    private boolean hasLostTwoBrokers;
+
     @Override
     public void accept(ClusterState state) {
         ClusterState other = byVersion.putIfAbsent(state.version(), state);
@@ -26,9 +30,13 @@ public final class ChainWatch implements Consumer<ClusterState> {
     }
 
     private void check(ClusterState state, int shard, Chain chain) {
+        hasLostTwoBrokers |= Losses.isTailInDoubt(state, shard);
         History.check(chain.head() <= state.needed(shard), "cleanup waits for every consumer", shard, chain.head());
         long next = chain.head();
         for (Segment segment : chain.segments()) {
+            if (segment.start() == next + Gap.AFTER_LOST_BROKERS && hasLostTwoBrokers) {
+                next = segment.start();
+            }
             History.check(segment.start() == next, "segments meet end to start", shard, next);
             next = segment.endPosition().orElse(-1);
             Segment first = segments.merge(segment.id(), segment, (known, seen) -> known.end() == null ? seen : known);

@@ -3,6 +3,7 @@ package dev.shardlog.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.log.Gap;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Ack;
@@ -11,6 +12,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.reader.Page;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,7 @@ public final class History {
     private final Map<SegmentId, String> backends = new HashMap<>();
     private final Set<Integer> acked = new HashSet<>();
     private final List<NavigableMap<Long, Slot>> logs = new ArrayList<>();
+    private final Map<Integer, Set<Gap>> gaps = new HashMap<>();
     private final long[] ackedUntil;
 
     public History(int shards) {
@@ -130,9 +134,14 @@ public final class History {
     /** Checks what only the whole log shows. Every position below each tail must have been read, labelled. */
     public void checkComplete(Map<Integer, Long> tails) {
         for (int shard = 0; shard < shards; shard++) {
-            NavigableMap<Long, Slot> log = logs.get(shard);
+            NavigableMap<Long, Slot> log = new TreeMap<>(logs.get(shard));
             long tail = requireNonNull(tails.get(shard));
-            check(log.size() == tail && log.ceilingKey(tail) == null, "nothing released is lost", shard, tail);
+            long skipped = removeGaps(shard, log);
+            check(
+                    log.size() + skipped == tail && log.ceilingKey(tail) == null,
+                    "nothing released is lost",
+                    shard,
+                    tail);
             Map<Integer, Integer> lastOfProducer = new HashMap<>();
             for (Map.Entry<Long, Slot> slot : log.entrySet()) {
                 Write write = slot.getValue().record.write();
@@ -148,6 +157,36 @@ public final class History {
                 check(slot.getValue().label != null, "every write can be read", shard, slot.getKey());
             }
         }
+    }
+
+    /** Returns how many positions they have. A later recovery may have widened one. */
+    private long removeGaps(int shard, NavigableMap<Long, Slot> log) {
+        long skipped = 0;
+        long reached = 0;
+        for (Gap gap : gaps.getOrDefault(shard, Set.of())) {
+            log.subMap(gap.from(), gap.to()).clear();
+            skipped += Math.max(0, gap.to() - Math.max(reached, gap.from()));
+            reached = Math.max(reached, gap.to());
+        }
+        return skipped;
+    }
+
+    /** Excuses the positions of a gap from being read. Returns whether it is a new one. */
+    boolean skip(int shard, Gap gap) {
+        return gaps.computeIfAbsent(
+                        shard,
+                        none -> new TreeSet<>(
+                                Comparator.comparingLong(Gap::from).thenComparingLong(Gap::to)))
+                .add(gap);
+    }
+
+    /** One past the last position that a reader has got from a segment. */
+    long readUntil(Segment segment) {
+        String label = segment.id().toString();
+        return logs.get(segment.id().shard()).tailMap(segment.start()).values().stream()
+                .filter(slot -> label.equals(slot.label))
+                .mapToLong(slot -> slot.record.position() + 1)
+                .reduce(segment.start(), Math::max);
     }
 
     /** All that has been seen of a shard, in order. */

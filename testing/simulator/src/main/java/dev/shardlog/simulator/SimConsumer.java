@@ -2,9 +2,12 @@ package dev.shardlog.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Subscription;
+import dev.shardlog.log.Gap;
 import dev.shardlog.reader.LogReader;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.Map;
@@ -76,7 +79,18 @@ public final class SimConsumer {
                     readOn(shard);
                 },
                 failure -> {
-                    History.check(failure.isTransient(), "a consumer gets its data, not " + failure, shard, from);
+                    ClusterState state = process.metadata().state();
+                    Gap gap = failure.kind() == Failure.Kind.GONE
+                            ? state.shard(shard).chain().gapAt(from)
+                            : null;
+                    if (gap != null) {
+                        positions.put(shard, gap.to());
+                    }
+                    History.check(
+                            failure.isTransient() || gap != null,
+                            "a consumer gets its data, not " + failure,
+                            shard,
+                            from);
                     lastFailure = failure.getMessage();
                     node.schedule(PAUSE, () -> readOn(shard));
                 });

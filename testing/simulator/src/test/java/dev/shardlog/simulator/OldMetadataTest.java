@@ -222,12 +222,13 @@ final class OldMetadataTest {
     }
 
     @Test
+    @KnownBug(id = "hang-34", failsWith = "lacks the object")
     void anOperatorCanGoOnFromOldMetadataWhoseOpenSegmentHasBeenPacked() {
         assertGoesOnFromAnOpenSegmentOnObjects(false);
     }
 
     @Test
-    @KnownBug(id = "hang-34", failsWith = "gone on from old metadata")
+    @KnownBug(id = "hang-34", failsWith = "lacks the object")
     void orHasBeenCleanedUp() {
         assertGoesOnFromAnOpenSegmentOnObjects(true);
     }

@@ -9,6 +9,7 @@ import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.feed.MetadataProtocol;
+import dev.shardlog.log.Gap;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.reader.Fetch;
 import dev.shardlog.testkit.SimDisk;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** With two of a shard's brokers declared lost, it goes on from the third's end unless someone has seen more. */
+/** With two of a shard's brokers declared lost, it goes on from the third's end, after a gap, unless someone has seen more. */
 class TwoBrokersLostTest {
     private final Scene scene = new Scene(1, BROKERS);
     private final String first = scene.owner(0);
@@ -74,7 +75,21 @@ class TwoBrokersLostTest {
         loseTwoBrokers();
 
         scene.awaitTakeover(0, first);
-        assertThat(scene.open(0).start()).isEqualTo(1);
+        assertThat(scene.open(0).start()).isEqualTo(1 + Gap.AFTER_LOST_BROKERS);
+    }
+
+    @Test
+    void thePositionOfAWriteWithNoWitnessLeftIsNotGivenAgain() {
+        SimConsumer reader = scene.clients.consumer("reader", true);
+        missTheLastWrite();
+        scene.cluster.node(first).kill();
+        loseTwoBrokers();
+
+        long next = 3 + Gap.AFTER_LOST_BROKERS;
+        assertThat(scene.call(0).await().position()).isEqualTo(next);
+        reader.follow();
+        scene.until("the reader is past the gap", () -> reader.hasReached(Map.of(0, next + 1)));
+        assertThat(reader.toString()).contains("goes on at position " + next);
     }
 
     @ParameterizedTest
@@ -149,7 +164,8 @@ class TwoBrokersLostTest {
         scene.until("they have left", () -> spares.stream().allMatch(scene.cluster.state()::hasLeft));
         scene.cluster.turnOffRemoved();
         List.of("broker-1", "broker-2").forEach(name -> commit(new MemberCommand.Dismiss(name)));
-        assertThat(scene.verify()).isEqualTo(1);
+        scene.history.skip(0, new Gap(1, 1 + Gap.AFTER_LOST_BROKERS));
+        assertThat(scene.verify()).isEqualTo(1 + Gap.AFTER_LOST_BROKERS);
     }
 
     @Test
@@ -222,6 +238,6 @@ class TwoBrokersLostTest {
 
         scene.cluster.node(heir).kill();
         scene.cluster.reboot(heir);
-        assertThat(scene.call(0).await().position()).isEqualTo(1);
+        assertThat(scene.call(0).await().position()).isEqualTo(1 + Gap.AFTER_LOST_BROKERS);
     }
 }

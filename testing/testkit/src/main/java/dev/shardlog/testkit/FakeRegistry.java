@@ -259,6 +259,11 @@ public final class FakeRegistry {
         }
 
         @Override
+        public Set<Long> pastIncarnations() {
+            return Set.copyOf(fences);
+        }
+
+        @Override
         public CompletableFuture<Boolean> isFenced(long incarnation) {
             return call(() -> fences.contains(incarnation));
         }

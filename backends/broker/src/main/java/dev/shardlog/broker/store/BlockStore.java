@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A broker's disk: any set of blocks of any segments, written in any order, and freed when their segments die. */
 public final class BlockStore {
@@ -96,6 +97,11 @@ public final class BlockStore {
     /** As {@link #read}, for a takeover. It waits behind no other reader of large blocks. */
     public CompletableFuture<byte[]> readUrgently(SegmentId segment, long offset, long limit, int maxBytes) {
         return reads.read(segment, offset, limit, maxBytes, true);
+    }
+
+    /** A shard's segments of which something is held or damaged, in order. */
+    public Stream<SegmentId> segmentsOf(int shard) {
+        return catalog.segments().stream().filter(id -> id.shard() == shard).sorted();
     }
 
     /** The offsets that are synced, and not known to be damaged. */

@@ -192,6 +192,10 @@ final class ExtentIndex {
         return damageFound;
     }
 
+    Set<SegmentId> segments() {
+        return holdings.keySet();
+    }
+
     List<Extent> extents(SegmentId segment) {
         Holding holding = holdings.get(segment);
         return holding == null ? List.of() : holding.extents;

@@ -10,7 +10,6 @@ import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.format.Table;
 import dev.shardlog.objectlog.service.BucketQueue;
 import dev.shardlog.objectlog.service.ServiceContext;
-import dev.shardlog.objectlog.service.ServiceMessages;
 import dev.shardlog.objectlog.service.SharedChore;
 import dev.shardlog.objectlog.service.Slices;
 import dev.shardlog.runtime.Done;
@@ -44,6 +43,9 @@ public final class BucketScan {
 
     /** What a listing has shown: the shared objects, the directories and the windows. */
     private record Listed(NavigableSet<Long> sequences, List<Keys.Directory> directories, Set<Long> windows) {}
+
+    /** How far a segment is stored, and a sign that it went further, if there is one. */
+    record End(long tail, @Nullable String doubt) {}
 
     private final Loop loop;
     private final Registry registry;
@@ -160,54 +162,63 @@ public final class BucketScan {
     }
 
     /** Fences the incarnation and finds its objects, once for all its segments. */
-    public CompletableFuture<Long> recoverTail(SegmentId segment) {
+    private CompletableFuture<?> recovered() {
         if (recovery == null || recovery.isCompletedExceptionally()) {
             CompletableFuture<Done> fenced = fences.raise(catalog.incarnation());
             recovery = recover(fenced)
                     .thenAcceptBoth(fenced.thenCompose(done -> registry.vouched()), (done, tails) -> vouched = tails);
         }
-        return recovery.thenCompose(done -> mayHideTail(segment).isEmpty() ? Done.now() : rereading.run())
-                .thenCompose(
-                        done -> catalog.extents(segment).tail() < leastTail(segment) ? searching.run() : Done.now())
-                .thenCompose(done -> catalog.extents(segment).tail() < leastTail(segment)
-                        ? packedTail(segment)
-                        : completedFuture(0L))
-                .thenApply(packed -> provedTail(segment, packed));
+        return recovery;
     }
 
-    /** Only ended segments are packed, but one is open again if the cluster has gone on from old metadata. */
-    private CompletableFuture<Long> packedTail(SegmentId segment) {
-        return reach(new PackFinder(store), segment, 0);
+    /** The segments that the fenced incarnation's objects and watermark name. */
+    CompletableFuture<List<SegmentId>> recoverSegments() {
+        return recovered()
+                .thenApply(done -> Stream.concat(
+                                catalog.segments().stream(),
+                                watermark.get().spans().stream().map(Watermark.Span::segment))
+                        .toList());
     }
 
-    private CompletableFuture<Long> reach(PackFinder packs, SegmentId segment, long from) {
-        long offset = catalog.extents(segment).endOfStretch(from);
-        return packs.find(new ServiceMessages.ReadUploads(
-                        catalog.incarnation(), segment, offset, Long.MAX_VALUE, Integer.MAX_VALUE, false))
-                .thenCompose(range -> range.isEmpty()
-                        ? completedFuture(offset)
-                        : reach(packs, segment, range.get().next()));
+    public CompletableFuture<Long> recoverTail(SegmentId segment) {
+        return recoverEnd(segment, List.of()).thenApply(end -> {
+            if (end.doubt() != null) {
+                throw Failure.unknown(end.doubt());
+            }
+            return end.tail();
+        });
+    }
+
+    /** @param packed only ended segments are packed, but recovered metadata may lack their ends */
+    CompletableFuture<End> recoverEnd(SegmentId segment, List<Watermark.Span> packed) {
+        return recovered()
+                .thenCompose(done -> mayHideTail(segment).isEmpty() ? Done.now() : rereading.run())
+                .thenCompose(done -> foundTail(segment, packed) < leastTail(segment) ? searching.run() : Done.now())
+                .thenApply(done -> judge(segment, foundTail(segment, packed)));
     }
 
     /** The watermark bridges a gap, such as a lost window. The last block must be found, or the bucket may be an old copy. */
-    private long provedTail(SegmentId segment, long packed) {
+    private long foundTail(SegmentId segment, List<Watermark.Span> packed) {
         long bridged = watermark.get().tail(segment, catalog.spans(segment));
-        long tail = Math.max(
-                packed,
-                catalog.extents(segment).covering(bridged - 1).isEmpty()
-                        ? catalog.extents(segment).tail()
-                        : bridged);
+        return Math.max(
+                Watermark.prefixOf(Stream.concat(packed.stream(), catalog.spans(segment))),
+                catalog.extents(segment).covering(bridged - 1).isEmpty() ? 0 : bridged);
+    }
+
+    private End judge(SegmentId segment, long tail) {
         Optional<String> damage = mayHideTail(segment);
         if (damage.isPresent()) {
-            throw Failure.unknown("the end of segment " + segment + " may lie in " + damage.get()
-                    + "; restore that object, or delete it to accept the loss of whatever only it held");
+            return new End(
+                    tail,
+                    "the end of segment " + segment + " may lie in " + damage.get()
+                            + "; restore that object, or delete it to accept the loss of whatever only it held");
         }
-        if (tail < leastTail(segment)) {
-            throw Failure.unknown("segment " + segment + " was stored up to " + leastTail(segment)
-                    + ", but the object store lacks the object with offset " + tail
-                    + "; if the cluster has gone on from old metadata, cleanup has deleted it since");
-        }
-        return tail;
+        return new End(
+                tail,
+                tail >= leastTail(segment)
+                        ? null
+                        : "segment " + segment + " was stored up to " + leastTail(segment)
+                                + ", but the object store lacks the object with offset " + tail);
     }
 
     /** What later objects or the metadata say that a segment has reached. */

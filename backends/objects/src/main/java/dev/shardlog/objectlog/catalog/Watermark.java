@@ -73,7 +73,11 @@ public record Watermark(long sequence, long settled, List<Span> spans) {
 
     /** The end of the prefix that has no gap, in the spans of a segment that are here or have been found. */
     long tail(SegmentId segment, Stream<Span> found) {
-        List<Span> all = merge(Stream.concat(spansOf(segment), found));
+        return prefixOf(Stream.concat(spansOf(segment), found));
+    }
+
+    static long prefixOf(Stream<Span> ofOneSegment) {
+        List<Span> all = merge(ofOneSegment);
         return all.isEmpty() || all.getFirst().offset() > 0 ? 0 : all.getFirst().next();
     }
 

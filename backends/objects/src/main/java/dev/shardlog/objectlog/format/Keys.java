@@ -84,6 +84,11 @@ public final class Keys {
         return PACKS + HEX.toHexDigits(shard) + "/";
     }
 
+    /** Starts the keys of the packs that end with a drain's copy, which has epoch 0. */
+    public static String packsOfCopies(int shard) {
+        return packs(shard) + HEX.toHexDigits(0) + "-";
+    }
+
     /** The table's sequence is a nonce, since two services may pack the same range differently. */
     public static String pack(Table table, long incarnation) {
         Table.Run first = table.runs().getFirst();

@@ -1,6 +1,7 @@
 package dev.shardlog.objectlog.service;
 
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.loglet.Survey;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
@@ -44,6 +45,10 @@ public final class ServiceMessages {
     /** Seals a segment. A service that is not that incarnation asks it, and fences it if it is silent. */
     @WireName("objects.seal-uploads")
     public record SealUploads(long incarnation, SegmentId segment) implements Request<Tail> {}
+
+    /** Asks any service for a shard's segments that have no recorded end, below an epoch. It fences their incarnations. */
+    @WireName("objects.survey-uploads")
+    public record SurveyUploads(int shard, int belowEpoch) implements Request<Survey> {}
 
     /** Where a sealed segment stops. */
     public record Tail(long offset) {

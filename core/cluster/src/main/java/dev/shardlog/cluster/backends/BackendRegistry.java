@@ -25,12 +25,16 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Shows one backend its part of the metadata. */
 public final class BackendRegistry implements Registry {
+
+    private static final String NOTES = "incarnations/";
 
     private final Metadata metadata;
     private final String backend;
@@ -94,6 +98,12 @@ public final class BackendRegistry implements Registry {
         return segment.shard() < shards.size()
                 ? shards.get(segment.shard()).chain().fate(segment)
                 : new Fate.Open();
+    }
+
+    @Override
+    public boolean isRebuilding() {
+        return metadata.state().shards().stream()
+                .anyMatch(shard -> shard.chain().isRebuilding());
     }
 
     @Override
@@ -174,6 +184,23 @@ public final class BackendRegistry implements Registry {
     }
 
     @Override
+    public Set<Long> pastIncarnations() {
+        ClusterState state = metadata.state();
+        Set<Long> past = new TreeSet<>();
+        state.values().keySet().stream()
+                .filter(key -> key.startsWith(NOTES))
+                .forEach(key -> past.add(HexFormat.fromHexDigitsToLong(key.substring(NOTES.length()))));
+        state.shards().stream()
+                .flatMap(shard -> shard.chain().unended().stream())
+                .filter(segment -> segment.backend().equals(backend))
+                .flatMap(segment -> segment.placement().holders().stream())
+                .forEach(holder -> past.add(holder.incarnation()));
+        state.members().values().forEach(member -> past.remove(member.incarnation()));
+        past.addAll(state.fences());
+        return past;
+    }
+
+    @Override
     public CompletableFuture<Boolean> isFenced(long incarnation) {
         return metadata.sync().thenApply(state -> state.fences().contains(incarnation));
     }
@@ -208,6 +235,6 @@ public final class BackendRegistry implements Registry {
     }
 
     private static String noteKey(long incarnation) {
-        return "incarnations/" + HexFormat.of().toHexDigits(incarnation);
+        return NOTES + HexFormat.of().toHexDigits(incarnation);
     }
 }

@@ -50,7 +50,7 @@ public final class Losses {
                 holders.addAll(names);
                 continue;
             }
-            if (segment.start() > from) {
+            if (segment.start() > from && !holders.isEmpty()) {
                 losses.add("positions " + from + "-" + (segment.start() - 1) + " of shard " + shard.number()
                         + " are gone: they were only on " + String.join(", ", holders));
             }
@@ -85,7 +85,7 @@ public final class Losses {
     private static String lastWrites(int shard, long from, String lost, String third) {
         return "any write of shard " + shard + " from position " + from + " on that had reached only " + lost
                 + " is gone. If its writer is gone too, the shard goes on from where " + third
-                + " ends, and would give such a write's position again. It waits instead if " + third
+                + " ends, after a gap in its positions. It waits instead if " + third
                 + " has restarted, fell behind or has a gap, or if a writer or reader has seen a later position";
     }
 

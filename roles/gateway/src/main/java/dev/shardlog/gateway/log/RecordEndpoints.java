@@ -2,6 +2,7 @@ package dev.shardlog.gateway.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.client.api.ApiError;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.Metadata;
@@ -13,6 +14,7 @@ import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.log.Gap;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
@@ -38,6 +40,9 @@ public final class RecordEndpoints {
     private static final int MAX_PAGE_BYTES = 4 << 20;
     /** Pages shrink as readers multiply, so that many of them cost round trips and not memory. */
     private static final int SHARED_BYTES = 32 << 20;
+
+    /** An {@link ApiError} with the position at which the log goes on. */
+    record InGap(ApiError.Detail error, int status, long next) {}
 
     private final Metadata metadata;
     private final ClusterCalls cluster;
@@ -83,15 +88,26 @@ public final class RecordEndpoints {
                                     : render(found.decode(limit)))
                             .whenComplete((reply, error) -> room.release());
                 })
+                .exceptionally(error -> pointPastGap(shard.number(), from, Failure.of(error)))
                 .whenComplete((reply, error) -> reads--);
+    }
+
+    private Reply pointPastGap(int shard, long from, Failure failure) {
+        Gap gap = metadata.state().shard(shard).chain().gapAt(from);
+        if (gap == null) {
+            throw failure;
+        }
+        ApiError gone = ApiError.of(gap.failure(shard));
+        return Replies.json(
+                gone.status(), ApiJson.MAPPER.writeValueAsBytes(new InGap(gone.error(), gone.status(), gap.to())));
     }
 
     /** Cleanup may move the head meanwhile. The reader asked for no position, so none that it wanted is gone. */
     private CompletableFuture<Excerpt> readFromHead(int shard, int pageBytes, Duration wait) {
-        long head = metadata.state().shard(shard).chain().head();
+        long head = metadata.state().shard(shard).chain().firstReadable();
         return cluster.read(shard, head, pageBytes, wait)
                 .exceptionallyCompose(error -> Failure.of(error).kind() == Failure.Kind.GONE
-                                && metadata.state().shard(shard).chain().head() > head
+                                && metadata.state().shard(shard).chain().firstReadable() > head
                         ? readFromHead(shard, pageBytes, wait)
                         : CompletableFuture.failedFuture(error));
     }

@@ -163,6 +163,10 @@ public final class Applier {
             if (isOver()) {
                 break;
             }
+            if (work.slice().isGap() && work.slice().next() <= work.stopAt()) {
+                positions[work.slot()] = work.slice().next();
+                store.restsOn(state.version());
+            }
             RecentOutcomes.Run run = new RecentOutcomes.Run(work.slot(), positions[work.slot()], new ArrayList<>());
             Decoded known = unfinished.remove(work.slot());
             List<LogRecord> records;

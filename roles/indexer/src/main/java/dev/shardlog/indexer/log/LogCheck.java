@@ -84,7 +84,7 @@ public record LogCheck(Loop loop, LogSource log, Worker worker, List<Integer> sh
         return patiently(() -> log.read(shard, from, PAGE_BYTES)
                 .thenCompose(slice -> worker.run(() -> {
                     List<LogRecord> records = slice.records().get();
-                    if (records.isEmpty()) {
+                    if (records.isEmpty() && !slice.isGap()) {
                         throw Failure.retryable("shard " + shard + " has no record at position " + from);
                     }
                     if (!records.stream().allMatch(wanted)) {

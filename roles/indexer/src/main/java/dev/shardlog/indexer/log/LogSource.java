@@ -1,11 +1,13 @@
 package dev.shardlog.indexer.log;
 
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.log.Gap;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.reader.Page;
 import dev.shardlog.reader.RelayedReader;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.util.List;
@@ -20,10 +22,19 @@ public interface LogSource {
      *
      * @param bytes how much of the stored log it keeps in memory
      * @param epoch that in which the last of them was logged, or a later one; 0 if that is not known
+     * @param isGap whether the log skips these positions
      */
-    record Slice(long next, Supplier<List<LogRecord>> records, long bytes, int epoch) {
+    record Slice(long next, Supplier<List<LogRecord>> records, long bytes, int epoch, boolean isGap) {
+        public Slice(long next, Supplier<List<LogRecord>> records, long bytes, int epoch) {
+            this(next, records, bytes, epoch, false);
+        }
+
         public Slice(long next, Supplier<List<LogRecord>> records) {
             this(next, records, 0, 0);
+        }
+
+        static Slice across(Gap gap) {
+            return new Slice(gap.to(), List::of, 0, 0, true);
         }
 
         /** Earlier releases logged entries of any number of writes, and decoding multiplies the size of small ones. */
@@ -53,7 +64,14 @@ public interface LogSource {
         return new LogSource() {
             @Override
             public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
-                return tail.read(shard, from, maxBytes).thenApply(Slice::of);
+                return tail.read(shard, from, maxBytes).thenApply(Slice::of).exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    Gap gap = metadata.state().shard(shard).chain().gapAt(from);
+                    if (gap == null) {
+                        throw failure;
+                    }
+                    return Slice.across(gap);
+                });
             }
 
             @Override

@@ -5,7 +5,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.documents.writes.AppliedEpochs;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Gap;
 import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The log as one replica reads it. If the log has lost writes that the replica has applied, their positions are given
  * again, and the replica would skip the new writes there. Its reads then fail with {@code GONE}, so that it is rebuilt.
+ *
+ * <p>Replicas may have applied different parts of what is now a {@link Gap}. So all cross it from one position: that of their
+ * snapshot if it lies inside, since the log before it may be gone, and otherwise the gap's first. Any other replica is rebuilt.
  */
 public final class UnbrokenLog implements LogSource {
     /** The link of a new epoch may be heard of after its first writes, so the one before is still checked. */
@@ -30,6 +37,8 @@ public final class UnbrokenLog implements LogSource {
     private final Loop loop;
     private final LogSource log;
     private final Metadata metadata;
+    private final Partition partition;
+    private final long[] opened;
 
     /** By shard and epoch, the position up to which this replica has read that epoch's writes. */
     private final Map<Integer, NavigableMap<Integer, Long>> reaches = new HashMap<>();
@@ -44,12 +53,15 @@ public final class UnbrokenLog implements LogSource {
             Loop loop,
             LogSource log,
             Metadata metadata,
-            List<Integer> shards,
+            Partition partition,
             long[] opened,
             List<AppliedEpochs> epochs) {
         this.loop = loop;
         this.log = log;
         this.metadata = metadata;
+        this.partition = partition;
+        this.opened = opened.clone();
+        List<Integer> shards = partition.shards();
         for (int slot = 0; slot < opened.length; slot++) {
             reaches.put(shards.get(slot), epochs.get(slot).reaches(opened[slot]));
             if (opened[slot] > 0 && epochs.get(slot).last() == 0) {
@@ -67,8 +79,9 @@ public final class UnbrokenLog implements LogSource {
     }
 
     private static boolean isGivenAgain(ClusterState state, int shard, int epoch, long next) {
-        Segment holder = state.shard(shard).chain().covering(next - 1);
-        return holder != null && holder.id().epoch() > epoch;
+        Chain chain = state.shard(shard).chain();
+        Segment holder = chain.covering(next - 1);
+        return holder != null && holder.id().epoch() > epoch && chain.gapAt(next - 1) == null;
     }
 
     @Override
@@ -80,6 +93,9 @@ public final class UnbrokenLog implements LogSource {
             return loop.sleep(Duration.ZERO).thenCompose(later -> failedFuture(known));
         }
         return log.read(shard, from, maxBytes).thenApply(slice -> {
+            if (slice.isGap() && !mayCross(shard, from)) {
+                throw new Gap(from, slice.next()).failure(shard);
+            }
             Failure overrun = overrunOf(shard);
             if (overrun != null) {
                 throw overrun;
@@ -93,6 +109,18 @@ public final class UnbrokenLog implements LogSource {
             }
             return slice;
         });
+    }
+
+    /** Files that were opened beyond an earlier gap may have its writes, so they count only if the snapshot is beyond it too. */
+    private boolean mayCross(int shard, long from) {
+        ClusterState state = metadata.state();
+        long snapshot = SnapshotPointers.positionOf(state, partition.id(), shard);
+        long openedAt = opened[partition.shards().indexOf(shard)];
+        Chain chain = state.shard(shard).chain();
+        Gap gap = chain.gapAt(from);
+        return gap != null
+                && from == Math.max(gap.from(), snapshot)
+                && chain.gaps().stream().noneMatch(earlier -> snapshot < earlier.to() && earlier.to() <= openedAt);
     }
 
     private NavigableMap<Integer, Long> reachOf(int shard) {

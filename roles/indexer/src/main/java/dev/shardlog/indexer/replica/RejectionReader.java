@@ -8,6 +8,7 @@ import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Rejection;
 import dev.shardlog.indexer.apply.Applier;
 import dev.shardlog.indexer.resources.IndexerContext;
+import dev.shardlog.log.Chain;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.query.messages.RejectionMessages;
 import dev.shardlog.runtime.Failure;
@@ -91,9 +92,19 @@ public final class RejectionReader {
                     .limit(request.limit())
                     .toList();
         }
-        long head = around.metadata().state().shard(request.shard()).chain().head();
-        return applier.rejections(slot, head)
-                .list(Math.max(head, request.from()), anyOf(request.indexes()), request.limit());
+        Chain chain = around.metadata().state().shard(request.shard()).chain();
+        long head = chain.head();
+        // The id of a write in a gap is lost with it.
+        return applier
+                .rejections(slot, head)
+                .list(Math.max(head, request.from()), anyOf(request.indexes()), request.limit())
+                .stream()
+                .map(each -> each.id() == null && chain.gapAt(each.position()) != null ? withId(each, "") : each)
+                .toList();
+    }
+
+    private static Rejection withId(Rejection bare, String id) {
+        return new Rejection(bare.shard(), bare.position(), bare.index(), id, bare.reason());
     }
 
     /** Reads from the log the ids that were not kept, from one place of the list on. */
@@ -122,9 +133,8 @@ public final class RejectionReader {
         int place = from;
         for (LogRecord record : records) {
             if (place < list.size() && list.get(place).position() == record.position()) {
-                Rejection bare = list.get(place);
-                String id = record.write().id();
-                list.set(place++, new Rejection(bare.shard(), bare.position(), bare.index(), id, bare.reason()));
+                list.set(place, withId(list.get(place), record.write().id()));
+                place++;
             }
         }
         if (place == from) {

@@ -124,8 +124,7 @@ public final class Replica implements LocalCopy {
         this.jobs = new SegmentJobs(around, this, applier, workers.jobs(), memory, bufferBytes);
         this.feeds = new Feeds(
                 loop,
-                new UnbrokenLog(
-                        loop, around.log(), around.metadata(), partition.shards(), applied, applier.openedEpochs()),
+                new UnbrokenLog(loop, around.log(), around.metadata(), partition, applied, applier.openedEpochs()),
                 partition.shards(),
                 bufferBytes / 2,
                 applySoon::request,

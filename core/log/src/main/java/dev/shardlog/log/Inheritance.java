@@ -1,0 +1,84 @@
+package dev.shardlog.log;
+
+import dev.shardlog.loglet.SegmentId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Where the last owner stopped, as a {@link Takeover} has found it. No client may be shown any of it until the first link has committed. */
+public final class Inheritance {
+    final @Nullable Segment last;
+    final ProducerTable producers;
+    long timestamp;
+
+    private final List<Segment> ended;
+    private final long length;
+    private @Nullable Link adopted;
+    private @Nullable Chain marked;
+    private long gap;
+
+    /** @param ended the segments before {@code last} */
+    Inheritance(List<Segment> ended, @Nullable Segment last, long length, ProducerTable producers, long timestamp) {
+        this.ended = ended;
+        this.last = last;
+        this.length = length;
+        this.producers = producers;
+        this.timestamp = timestamp;
+    }
+
+    /** The position that follows what was found. */
+    public long end() {
+        return last == null ? 0 : last.positionAfter(length);
+    }
+
+    /** The new owner leaves a {@link Gap} of so many positions. */
+    public void skip(long positions) {
+        gap = positions;
+    }
+
+    /** The position that the next write gets. */
+    long start() {
+        return end() + gap;
+    }
+
+    /** @param link adds the last segment, which the chain has only announced */
+    Inheritance adopting(Link link) {
+        adopted = link;
+        return this;
+    }
+
+    /** The segments that were found take the place of this chain's. */
+    Inheritance replacing(Chain chain, RebuildMark mark) {
+        marked = chain;
+        gap = mark.gap();
+        return this;
+    }
+
+    Origin.Epoch beginning() {
+        List<Segment> all = new ArrayList<>(ended);
+        if (last != null) {
+            all.add(last.ended(new Segment.End(length, 0, 0)));
+        }
+        return Origin.Epoch.after(all, start());
+    }
+
+    /** The new owner's first link. */
+    Link linkTo(Segment first, long nowMicros) {
+        Segment.End end = new Segment.End(length, nowMicros, 0);
+        if (marked == null) {
+            return new Link(last == null ? null : last.id(), end, first, adopted, gap, null);
+        }
+        List<Segment> all = new ArrayList<>(ended);
+        if (last != null) {
+            all.add(last);
+        }
+        if (gap > 0 && marked.open() == null && (all.isEmpty() || all.getFirst().start() > 0)) {
+            // Only between two segments does a gap differ from what cleanup has taken.
+            Segment empty =
+                    Segment.open(new SegmentId(first.id().shard(), 1, 0), first.backend(), first.placement(), 0);
+            all.addFirst(all.isEmpty() ? empty : empty.ended(new Segment.End(0, nowMicros, 0)));
+        }
+        ChainPatch rebuilt = ChainPatch.between(marked, new Chain(marked.epoch(), marked.copies(), all));
+        return new Link(all.isEmpty() ? null : all.getLast().id(), end, first, null, gap, rebuilt);
+    }
+}

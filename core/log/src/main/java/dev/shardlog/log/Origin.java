@@ -1,0 +1,116 @@
+package dev.shardlog.log;
+
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.SegmentId;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a segment says of its own place in the log, so that a chain can be rebuilt without the metadata. It is the extension of the
+ * segment's opening batches, from release 0.5.0 on.
+ *
+ * <pre>
+ * | 1 | epoch:4 | number:4 | blocks:4 | durable:8 | epoch start:8 | prior epoch:4 | prior end:8 | places:1 | place...
+ * place: | backend | servers:1 | server...          each name is a length of 2 bytes, and its characters
+ * </pre>
+ *
+ * @param id the segment's own, since a drain's copy is stored under another
+ * @param blocks how many the opening checkpoint has
+ * @param durable the positions below this one were durable when the segment was opened. A roll starts beyond it
+ * @param places its own, and that of the segment before it, without incarnations
+ */
+record Origin(SegmentId id, int blocks, long durable, Epoch epoch, List<Destination> places) {
+    private static final byte TAG = 1;
+
+    /**
+     * How an owner's epoch began.
+     *
+     * @param start its first position. It lies beyond {@code priorEnd} only after a gap
+     * @param prior the epoch of the last write before it; 0 if cleanup had left none
+     * @param priorEnd the position after that write
+     */
+    record Epoch(long start, int prior, long priorEnd) {
+        /** Stands for the prior epoch of a segment that has no origin. */
+        static final int UNKNOWN = Integer.MAX_VALUE;
+
+        /** That of an owner who goes on at {@code start}, after these ended segments. */
+        static Epoch after(List<Segment> ended, long start) {
+            return ended.reversed().stream()
+                    .filter(segment -> segment.reach() > segment.start())
+                    .findFirst()
+                    .map(last -> new Epoch(start, last.id().epoch(), last.reach()))
+                    .orElseGet(() -> new Epoch(
+                            start, 0, ended.isEmpty() ? 0 : ended.getFirst().start()));
+        }
+    }
+
+    static Origin of(Segment segment, @Nullable Segment before, long durable, Epoch epoch) {
+        List<Destination> places = Stream.concat(Stream.of(segment), Stream.ofNullable(before))
+                .map(Destination::of)
+                .distinct()
+                .toList();
+        return new Origin(segment.id(), segment.openingLength(), durable, epoch, places);
+    }
+
+    byte[] encode() {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (DataOutputStream out = new DataOutputStream(bytes)) {
+            out.writeByte(TAG);
+            out.writeInt(id.epoch());
+            out.writeInt(id.number());
+            out.writeInt(blocks);
+            out.writeLong(durable);
+            out.writeLong(epoch.start());
+            out.writeInt(epoch.prior());
+            out.writeLong(epoch.priorEnd());
+            out.writeByte(places.size());
+            for (Destination place : places) {
+                out.writeUTF(place.backend());
+                out.writeByte(place.placement().holders().size());
+                for (Placement.Holder holder : place.placement().holders()) {
+                    out.writeUTF(holder.name());
+                }
+            }
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
+        return bytes.toByteArray();
+    }
+
+    /** Null if the extension is no origin. */
+    static @Nullable Origin decode(int shard, byte[] extension) {
+        try (DataInputStream in = new DataInputStream(new ByteArrayInputStream(extension))) {
+            if (in.read() != TAG) {
+                return null;
+            }
+            SegmentId id = new SegmentId(shard, in.readInt(), in.readInt());
+            int blocks = in.readInt();
+            long durable = in.readLong();
+            Epoch epoch = new Epoch(in.readLong(), in.readInt(), in.readLong());
+            List<Destination> places = new ArrayList<>();
+            for (int left = in.readByte(); left > 0; left--) {
+                String backend = in.readUTF();
+                List<Placement.Holder> holders = new ArrayList<>();
+                for (int servers = in.readByte(); servers > 0; servers--) {
+                    holders.add(new Placement.Holder(in.readUTF(), 0));
+                }
+                places.add(new Destination(backend, new Placement(holders)));
+            }
+            return new Origin(id, blocks, durable, epoch, places);
+        } catch (IOException cutShort) {
+            throw new UncheckedIOException(cutShort);
+        }
+    }
+
+    Origin durableUntil(long position) {
+        return new Origin(id, blocks, position, epoch, places);
+    }
+}

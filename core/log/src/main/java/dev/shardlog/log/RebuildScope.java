@@ -1,0 +1,13 @@
+package dev.shardlog.log;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * What the rebuild of a chain needs to know of the cluster.
+ *
+ * @param backends all that the shard may have written to
+ * @param isCovered whether their surveys see what was stored in a place. The lost history may have added backends and brokers
+ */
+public record RebuildScope(int shard, List<String> backends, Predicate<Destination> isCovered, Duration retention) {}
