@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.query.messages.IndexerMessages;
@@ -32,6 +33,7 @@ final class Scatter {
     record Caller(SearchParameters parameters, SearchMemory.Reservation memory, long requestBytes) {}
 
     private static final int MOST_TOKENS = 1024;
+    private static final int MOST_CACHED_GROUPS = 64;
 
     private final Access access;
     private final Network network;
@@ -39,7 +41,9 @@ final class Scatter {
     /** By token, since each has queues of its own on the indexers, and searches of its own cost. */
     private final Map<String, ReplicaSelector> selectors = new HashMap<>();
 
-    private List<Group> groups = List.of();
+    /** By the searched indexes that have floors of their own. */
+    private final Map<List<String>, List<Group>> groups = new HashMap<>();
+
     private long groupsVersion;
 
     Scatter(Access access, Network network) {
@@ -54,7 +58,7 @@ final class Scatter {
     void admit(ClusterState state, String token) {
         ReplicaSelector selector = selectorOf(token);
         double excess = 0;
-        for (Group group : groups(state)) {
+        for (Group group : groups(state, List.of())) {
             excess = Math.max(excess, selector.excess(group.replicas()));
         }
         if (excess > 0 && access.loop.random().nextDouble() < excess) {
@@ -62,23 +66,11 @@ final class Scatter {
         }
     }
 
-    /** Completes once a replica of every partition reflects the last refresh. */
-    CompletableFuture<List<IndexerMessages.Searched>> touch(ClusterState state) {
-        IndexerMessages.Asker asker = new IndexerMessages.Asker("", 0, 0);
-        return Futures.all(groups(state).stream()
-                .map(group -> selectorOf(asker.token())
-                        .any(
-                                group.replicas(),
-                                again -> new IndexerMessages.SearchPartitions(
-                                        group.targets(), Search.counting(List.of()), null, asker, again)))
-                .toList());
-    }
-
     CompletableFuture<List<IndexerMessages.Part>> search(ClusterState state, Search search, Caller caller) {
         ReplicaSelector selector = selectorOf(caller.parameters().token());
         String preference = caller.parameters().preference();
         List<Group> chosen = new ArrayList<>();
-        for (Group group : groups(state)) {
+        for (Group group : groups(state, search.scopes().stream().map(Search.Scope::index).toList())) {
             chosen.add(new Group(
                     preference.isEmpty()
                             ? selector.byLoad(group.replicas())
@@ -91,7 +83,7 @@ final class Scatter {
     /** Whether a search goes to the same replicas, with the same floors, in both states. */
     static boolean isAlike(ClusterState one, ClusterState other) {
         return one.version() == other.version()
-                || (Arrays.equals(Refreshes.floors(one), Refreshes.floors(other))
+                || (Refreshes.version(one) == Refreshes.version(other)
                         && one.layout().partitions().equals(other.layout().partitions()));
     }
 
@@ -102,23 +94,28 @@ final class Scatter {
         return selectors.computeIfAbsent(token, unseen -> new ReplicaSelector(access, network));
     }
 
-    private List<Group> groups(ClusterState state) {
-        if (state.version() != groupsVersion) {
-            long[] floors = Refreshes.floors(state);
-            Map<List<String>, List<IndexerMessages.Target>> byReplicas = new LinkedHashMap<>();
-            for (Partition partition : state.layout().partitions()) {
-                long[] own = partition.shards().stream()
-                        .mapToLong(shard -> floors[shard])
-                        .toArray();
-                byReplicas
-                        .computeIfAbsent(partition.replicas(), names -> new ArrayList<>())
-                        .add(new IndexerMessages.Target(partition.id(), own));
-            }
-            groups = byReplicas.entrySet().stream()
-                    .map(set -> new Group(set.getKey(), set.getValue()))
-                    .toList();
+    /** With the floors of the indexes that have these scopes. */
+    List<Group> groups(ClusterState state, List<String> scopes) {
+        if (state.version() != groupsVersion || groups.size() > MOST_CACHED_GROUPS) {
+            groups.clear();
             groupsVersion = state.version();
         }
-        return groups;
+        List<String> refreshed = scopes.stream()
+                .map(Names::nameOf)
+                .filter(index -> Refreshes.hasOwnFloors(state, index))
+                .toList();
+        return groups.computeIfAbsent(refreshed, indexes -> groupsWith(state, Refreshes.floors(state, indexes)));
+    }
+
+    private static List<Group> groupsWith(ClusterState state, long[] floors) {
+        Map<List<String>, List<IndexerMessages.Target>> byReplicas = new LinkedHashMap<>();
+        for (Partition partition : state.layout().partitions()) {
+            byReplicas
+                    .computeIfAbsent(partition.replicas(), names -> new ArrayList<>())
+                    .add(IndexerMessages.Target.of(partition, shard -> floors[shard]));
+        }
+        return byReplicas.entrySet().stream()
+                .map(set -> new Group(set.getKey(), set.getValue()))
+                .toList();
     }
 }

@@ -1,5 +1,7 @@
 package dev.shardlog.query;
 
+import dev.shardlog.query.routing.Refresher;
+import dev.shardlog.documents.mapping.Names;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
@@ -65,18 +67,21 @@ public final class SearchClient {
         return documents;
     }
 
-    /** {@code POST /INDEX/_refresh}. Every later search reflects every write acknowledged before the call. */
+    /** {@code POST /INDEX/_refresh}. Every later search of those indexes reflects every write acknowledged before the call. */
     public CompletableFuture<JsonReply> refresh(String expression) {
+        Refresher refresher = documents.refresher;
         return access.begin()
                 .thenCompose(state -> access.tailsOf(state.shardNumbers()))
-                .thenCompose(found -> access.persist(() -> Refreshes.raise(access.metadata, found)))
-                .thenCompose(raised -> access.persist(() -> scatter.touch(access.metadata.state())))
-                // Only now is an index that those writes created sure to be in the metadata.
-                .thenCompose(searchable -> access.read(expression, (state, indexes) -> {
+                .thenCompose(tails -> refresher
+                        .reach(tails, ReplicaSelector.PATIENCE)
+                        // Only now is an index that those writes created sure to be in the metadata.
+                        .thenCompose(reached -> access.read(expression, (state, indexes) -> indexes.stream().map(index -> Names.nameOf(index.index())).toList()))
+                        .thenCompose(names -> refresher.bind(names, tails).thenApply(bound -> names.size())))
+                .thenApply(indexes -> {
                     ObjectNode json = Json.object();
-                    putShards(json, state, indexes.size());
+                    putShards(json, access.metadata.state(), indexes);
                     return JsonReply.of(200, json);
-                }));
+                });
     }
 
     public RejectionFinder rejections() {

@@ -140,6 +140,9 @@ public final class Indexer {
                         .thenCompose(
                                 outcomes -> archive.beforeAnswer(Long.MAX_VALUE).thenApply(archived -> outcomes)));
         network.serve(
+                IndexerMessages.AwaitSearchable.class,
+                asked -> searchable(asked.targets(), true).thenApply(replicas -> Done.DONE));
+        network.serve(
                 IndexerMessages.HoldShard.class,
                 hold -> hosted.ofShard(hold.shard()).replica().hold(hold.shard()));
         network.serve(

@@ -8,7 +8,7 @@ import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Notices when a replica is so far behind the last refresh that searches, which must reflect it, wait in vain. */
+/** Notices when a replica is so far behind a refresh, which another has reached, that searches of that index wait for it in vain. */
 final class RefreshWatch {
     private static final Duration TOLERATED = Duration.ofSeconds(5);
 
@@ -35,7 +35,7 @@ final class RefreshWatch {
             }
             overdue = late;
         }
-        long[] floors = Refreshes.floors(state);
+        long[] floors = Refreshes.highest(state);
         long[] own =
                 partition.shards().stream().mapToLong(shard -> floors[shard]).toArray();
         awaited = Positions.reach(searchable, own) ? null : own;

@@ -1,5 +1,8 @@
 package dev.shardlog.query.messages;
 
+import java.util.function.IntToLongFunction;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.query.aggregations.Partial;
 import dev.shardlog.query.hits.SearchHit;
@@ -55,7 +58,15 @@ public final class IndexerMessages {
      *
      * @param floors for each of its shards, a position below which every write must be reflected
      */
-    public record Target(int partition, long[] floors) {}
+    public record Target(int partition, long[] floors) {
+        public static Target of(Partition partition, IntToLongFunction floorOfShard) {
+            return new Target(partition.id(), partition.shards().stream().mapToLong(floorOfShard::applyAsLong).toArray());
+        }
+    }
+
+    /** Answered once a search of these targets would not have to wait, even if the replica lags. */
+    @WireName("indexer.await-searchable")
+    public record AwaitSearchable(List<Target> targets) implements Request<Done> {}
 
     /**
      * Whom a search is for, and what it may cost in memory, as the heap counts it.

@@ -1,5 +1,6 @@
 package dev.shardlog.query.reads;
 
+import dev.shardlog.query.routing.Refresher;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -41,17 +42,16 @@ public final class DocumentClient {
     }
 
     public final Access access;
+    public final Refresher refresher;
 
     private final SearchMemory memory;
     private final Gets gets;
     private final OutcomeFinder outcomes;
-    private final Map<Integer, Long> floors = new TreeMap<>();
-    private CompletableFuture<Done> raising = Done.now();
-    private @Nullable CompletableFuture<Done> nextRaise;
 
     public DocumentClient(Access access, Network network, SearchMemory memory) {
         this.memory = memory;
         this.access = access;
+        this.refresher = new Refresher(access);
         this.gets = new Gets(access, network);
         this.outcomes = new OutcomeFinder(access, network, memory.mostForOne());
     }
@@ -171,21 +171,10 @@ public final class DocumentClient {
                                 .toList()));
     }
 
-    /** Makes every later search reflect these writes. Calls that come during one commit share the next. */
-    public CompletableFuture<Done> reveal(List<Ack> acks) {
-        acks.forEach(ack -> floors.merge(ack.shard(), ack.position() + 1, Math::max));
-        if (nextRaise == null) {
-            nextRaise =
-                    raising.handleAsync((done, error) -> Done.DONE, access.loop).thenCompose(idle -> raise());
-        }
-        return nextRaise;
-    }
-
-    private CompletableFuture<Done> raise() {
-        Map<Integer, Long> wanted = new TreeMap<>(floors);
-        floors.clear();
-        nextRaise = null;
-        raising = access.persist(() -> Refreshes.raise(access.metadata, wanted)).thenApply(state -> Done.DONE);
-        return raising;
+    /** Makes every later search of these indexes reflect these writes, unless replicas take longer than this to get there. */
+    public CompletableFuture<Done> reveal(List<String> indexes, List<Ack> acks, Duration patience) {
+        Map<Integer, Long> tails = new TreeMap<>();
+        acks.forEach(ack -> tails.merge(ack.shard(), ack.position() + 1, Math::max));
+        return refresher.reach(tails, patience).thenCompose(reached -> refresher.bind(indexes, tails));
     }
 }

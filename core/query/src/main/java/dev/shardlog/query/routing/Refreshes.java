@@ -1,5 +1,12 @@
 package dev.shardlog.query.routing;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.List;
+import java.util.Collection;
+import dev.shardlog.documents.mapping.Names;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -12,32 +19,88 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The positions that every search must reflect. They live in the metadata, so they bind a replica that slept through
- * the refresh, and a search that comes through another node.
+ * The floors: for each shard, the position that searches of an index must reflect. They live in the metadata, so they bind a
+ * replica that slept through the refresh, and a search that comes through another node.
+ *
+ * <p>The most recently refreshed indexes have floors of their own. Older ones are merged into the common floors, which bind
+ * every index, so the metadata does not grow with the number of indexes.
  */
 public final class Refreshes {
-    private static final String KEY = "refreshed";
+    private static final String COMMON = "refreshed";
+    private static final String OF_INDEX = COMMON + "/";
+    private static final int MOST_INDEXES = 32;
 
     private Refreshes() {}
 
-    /** By shard. */
-    public static long[] floors(ClusterState state) {
-        Stored stored = state.values().get(KEY);
-        return stored == null ? new long[state.shards().size()] : Wire.decode(stored.bytes(), long[].class);
+    /** By shard, for a search of the indexes with these names. */
+    public static long[] floors(ClusterState state, Collection<String> indexes) {
+        return highestOf(state, indexes.stream().map(OF_INDEX::concat).toList());
     }
 
-    /** One attempt to raise the floors to these tails. Losing to another refresh is a transient failure. */
-    public static CompletableFuture<ClusterState> raise(Metadata metadata, Map<Integer, Long> tails) {
+    /** By shard, for a search of all indexes. */
+    public static long[] highest(ClusterState state) {
+        return highestOf(state, state.values(OF_INDEX).keySet());
+    }
+
+    public static boolean hasOwnFloors(ClusterState state, String index) {
+        return state.values().containsKey(OF_INDEX + index);
+    }
+
+    /** It rises with each change of any floor. */
+    public static long version(ClusterState state) {
+        return state.values(COMMON).values().stream().mapToLong(Stored::version).max().orElse(0);
+    }
+
+    /** One attempt to raise the floors of these indexes to these tails. Losing to another refresh is a transient failure. */
+    static CompletableFuture<ClusterState> raise(Metadata metadata, List<String> indexes, Map<Integer, Long> tails) {
         return metadata.sync()
                 .thenCompose(state -> {
-                    long[] floors = floors(state);
-                    long[] raised = floors.clone();
-                    tails.forEach((shard, tail) -> raised[shard] = Math.max(raised[shard], tail));
-                    if (Arrays.equals(floors, raised)) {
-                        return completedFuture(state);
-                    }
-                    return metadata.commit(Command.Put.replacing(state, KEY, Wire.encode(raised)));
+                    Command.Put put = raising(state, indexes, tails);
+                    return put.writes().isEmpty() ? completedFuture(state) : metadata.commit(put);
                 })
                 .exceptionally(Access::retryConflict);
+    }
+
+    private static Command.Put raising(ClusterState state, List<String> indexes, Map<Integer, Long> tails) {
+        // An alias may have stood for any index when the writes were logged.
+        boolean bindsAll = indexes.size() > MOST_INDEXES || indexes.stream().anyMatch(name -> Names.isAlias(state, name));
+        Map<String, byte[]> writes = new TreeMap<>();
+        for (String key : bindsAll ? List.of(COMMON) : indexes.stream().map(OF_INDEX::concat).toList()) {
+            long[] floors = highestOf(state, List.of(key));
+            long[] raised = floors.clone();
+            tails.forEach((shard, tail) -> raised[shard] = Math.max(raised[shard], tail));
+            if (!Arrays.equals(floors, raised)) {
+                writes.put(key, Wire.encode(raised));
+            }
+        }
+        List<String> merged = bindsAll ? List.of() : oldest(state, writes.keySet());
+        if (!merged.isEmpty()) {
+            writes.put(COMMON, Wire.encode(highestOf(state, merged)));
+        }
+        Map<String, Long> expected = new TreeMap<>();
+        Stream.concat(writes.keySet().stream(), merged.stream()).forEach(key -> expected.put(key, state.versionOf(key)));
+        return new Command.Put(expected, writes, merged);
+    }
+
+    /** The keys that must go to make room for these. */
+    private static List<String> oldest(ClusterState state, Set<String> written) {
+        return state.values(OF_INDEX).keySet().stream()
+                .filter(key -> !written.contains(key))
+                .sorted(Comparator.comparingLong(state::versionOf).reversed())
+                .skip(MOST_INDEXES - written.size())
+                .toList();
+    }
+
+    /** The common floors count too. */
+    private static long[] highestOf(ClusterState state, Collection<String> keys) {
+        long[] highest = new long[state.shards().size()];
+        Stream.concat(Stream.of(COMMON), keys.stream()).forEach(key -> {
+            Stored stored = state.values().get(key);
+            if (stored != null) {
+                long[] floors = Wire.decode(stored.bytes(), long[].class);
+                Arrays.setAll(highest, shard -> Math.max(highest[shard], floors[shard]));
+            }
+        });
+        return highest;
     }
 }

@@ -210,15 +210,7 @@ public final class ActionEndpoints {
                         () -> writer.write(request)
                                 .thenCompose(acks -> refresh.equals("false")
                                         ? completedFuture(true)
-                                        : loop.within(
-                                                        writer.timeToAnswer(request),
-                                                        "the refresh",
-                                                        documents.reveal(acks))
-                                                .thenApply(done -> true)
-                                                .exceptionally(error -> {
-                                                    var _ = Bugs.contain("a refresh", error);
-                                                    return false;
-                                                }))
+                                        : reveal(request, acks))
                                 .thenCompose(confirmed -> {
                                     DocumentJson.Context context = new DocumentJson.Context(
                                             metadata.state()
@@ -231,5 +223,21 @@ public final class ActionEndpoints {
                                             (long) ITEM_BYTES * request.items().size(),
                                             () -> render.apply(request.items(), context));
                                 })));
+    }
+
+    /** Returns whether every later search is sure to reflect the request's writes. */
+    private CompletableFuture<Boolean> reveal(ActionWriter.Request request, List<Ack> acks) {
+        List<String> indexes = request.items().stream()
+                .filter(item -> item.ack != null)
+                .map(item -> item.index)
+                .distinct()
+                .toList();
+        Duration patience = writer.timeToAnswer(request);
+        return loop.within(patience, "the refresh", documents.reveal(indexes, acks, patience))
+                .thenApply(done -> true)
+                .exceptionally(error -> {
+                    var _ = Bugs.contain("a refresh", error);
+                    return false;
+                });
     }
 }

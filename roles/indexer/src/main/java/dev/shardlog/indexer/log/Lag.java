@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.log;
 
+import java.util.BitSet;
 import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -57,6 +58,18 @@ public final class Lag {
 
     private boolean cutOffInProbe;
 
+    /**
+     * Whether it was lagging already when its pause or cut began. Catching up then takes as long as the whole backlog, so it
+     * answers again as soon as writes arrive.
+     */
+    private boolean faultInBacklog;
+
+    /** The slots of which it has got nothing since their cut, or since its pause. */
+    private final BitSet starved = new BitSet();
+
+    /** By slot, whether it was lagging when it was last fed. */
+    private final BitSet fedInBacklog = new BitSet();
+
     public Lag(Loop loop, LogSource log, List<Integer> shards) {
         this.loop = loop;
         this.log = log;
@@ -71,7 +84,10 @@ public final class Lag {
 
     public void update(long[] searchable) {
         if (loop.hasElapsed(updatedNs, TOLERATED)) {
+            beginFault(isInBacklogAt(updatedNs));
+            starved.set(0, shards.size());
             woken = true;
+            lastMillis = faultInBacklog ? millis() : lastMillis;
             probe();
         }
         updatedNs = loop.nowNs();
@@ -125,13 +141,34 @@ public final class Lag {
             boolean expects =
                     tail == null ? takesWrites.test(shards.get(slot)) : applied[slot] < tail && awaitsLog.test(slot);
             if (!expects || applied[slot] > fed[slot]) {
+                // After a pause, what it had in hand says nothing of the log.
+                starved.set(slot, starved.get(slot) && expects && tail == null);
+                fedInBacklog.set(slot, isInBacklogAt(updatedNs));
                 fed[slot] = applied[slot];
                 fedAwakeNs[slot] = loop.awakeNs();
             } else if (loop.hasBeenAwake(fedAwakeNs[slot], CUT_OFF) && loop.hasElapsed(probedNs, CUT_OFF)) {
+                beginFault(fedInBacklog.get(slot));
+                starved.set(slot);
                 cutOff = true;
                 cutOffInProbe = true;
             }
         }
+        if (faultInBacklog && starved.isEmpty()) {
+            faultInBacklog = false;
+            woken = false;
+            cutOff = false;
+            cutOffInProbe = false;
+        }
+    }
+
+    private void beginFault(boolean inBacklog) {
+        if (!woken && !cutOff) {
+            faultInBacklog = inBacklog;
+        }
+    }
+
+    private boolean isInBacklogAt(long ns) {
+        return lastMillis > TOLERATED.toMillis() || (probing && tails.size() == shards.size() && ns - probedNs > TOLERATED.toNanos());
     }
 
     /** Whether it has long got nothing of some shard, and so may lack writes of any age. */

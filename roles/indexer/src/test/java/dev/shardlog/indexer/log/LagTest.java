@@ -143,4 +143,47 @@ class LagTest implements LogSource {
             assertThat(lag.millis()).isGreaterThan(5000);
         }
     }
+
+    @Test
+    void aReplicaInABacklogAnswersAgainOnceWritesArrive() {
+        fallBehind();
+        reading = false;
+        for (int steps = 0; steps < 200; steps++) {
+            step(0);
+        }
+        assertThat(lag.isCutOff()).isTrue();
+
+        reading = true;
+        for (int steps = 0; steps < 900; steps++) {
+            step(1);
+            assertThat(lag.isCutOff()).isFalse();
+            assertThat(lag.isLagging()).isTrue();
+        }
+    }
+
+    @Test
+    void aReplicaThatWakesInABacklogAnswersOnceWritesArrive() {
+        fallBehind();
+        world.runFor(Duration.ofSeconds(5));
+        confirmed = false;
+        for (int steps = 0; steps < 10; steps++) {
+            step(1);
+            assertThat(lag.hasSlept()).isTrue();
+        }
+
+        confirmed = true;
+        for (int steps = 0; steps < 3; steps++) {
+            step(1);
+        }
+        assertThat(lag.hasSlept()).isFalse();
+        assertThat(lag.isLagging()).isTrue();
+    }
+
+    private void fallBehind() {
+        step(1000);
+        step(1000);
+        for (int steps = 0; steps < 600; steps++) {
+            step(steps % 2);
+        }
+    }
 }
