@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -20,6 +21,7 @@ final class FakeMetadata implements Metadata {
 
     private final Rig rig;
     private final SimNode node;
+    private final List<Runnable> listeners = new ArrayList<>();
     private ClusterState seen = ClusterState.UNCREATED;
 
     FakeMetadata(Rig rig, SimNode node) {
@@ -34,7 +36,15 @@ final class FakeMetadata implements Metadata {
 
     private void hear() {
         if (!rig.confirmedEarlier.contains(node.name())) {
-            seen = rig.state;
+            see(rig.state);
+        }
+    }
+
+    private void see(ClusterState state) {
+        boolean changed = state.version() != seen.version();
+        seen = state;
+        if (changed) {
+            listeners.forEach(Runnable::run);
         }
     }
 
@@ -45,13 +55,13 @@ final class FakeMetadata implements Metadata {
 
     @Override
     public void onChange(Runnable listener) {
-        throw new UnsupportedOperationException("indexers and their clients poll");
+        listeners.add(listener);
     }
 
     @Override
     public CompletableFuture<ClusterState> commit(Command command) {
         return sync().thenApply(before -> {
-            seen = rig.commit(command);
+            see(rig.commit(command));
             return seen;
         });
     }
