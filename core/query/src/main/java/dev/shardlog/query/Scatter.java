@@ -1,8 +1,8 @@
 package dev.shardlog.query;
 
-import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.Load;
 import dev.shardlog.query.model.SearchMemory;
@@ -10,10 +10,8 @@ import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.Refreshes;
 import dev.shardlog.query.routing.ReplicaSelector;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Network;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,7 +68,8 @@ final class Scatter {
         ReplicaSelector selector = selectorOf(caller.parameters().token());
         String preference = caller.parameters().preference();
         List<Group> chosen = new ArrayList<>();
-        for (Group group : groups(state, search.scopes().stream().map(Search.Scope::index).toList())) {
+        for (Group group :
+                groups(state, search.scopes().stream().map(Search.Scope::index).toList())) {
             chosen.add(new Group(
                     preference.isEmpty()
                             ? selector.byLoad(group.replicas())

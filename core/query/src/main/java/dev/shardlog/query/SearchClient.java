@@ -1,11 +1,10 @@
 package dev.shardlog.query;
 
-import dev.shardlog.query.routing.Refresher;
-import dev.shardlog.documents.mapping.Names;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
@@ -14,7 +13,7 @@ import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.query.reads.RejectionFinder;
 import dev.shardlog.query.routing.Access;
-import dev.shardlog.query.routing.Refreshes;
+import dev.shardlog.query.routing.Refresher;
 import dev.shardlog.query.routing.ReplicaSelector;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.HeapPool;
@@ -75,7 +74,11 @@ public final class SearchClient {
                 .thenCompose(tails -> refresher
                         .reach(tails, ReplicaSelector.PATIENCE)
                         // Only now is an index that those writes created sure to be in the metadata.
-                        .thenCompose(reached -> access.read(expression, (state, indexes) -> indexes.stream().map(index -> Names.nameOf(index.index())).toList()))
+                        .thenCompose(reached -> access.read(
+                                expression,
+                                (state, indexes) -> indexes.stream()
+                                        .map(index -> Names.nameOf(index.index()))
+                                        .toList()))
                         .thenCompose(names -> refresher.bind(names, tails).thenApply(bound -> names.size())))
                 .thenApply(indexes -> {
                     ObjectNode json = Json.object();

@@ -1,6 +1,5 @@
 package dev.shardlog.indexer;
 
-import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -11,6 +10,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -101,8 +101,9 @@ class FreshnessTest {
         rig.append(Write.upsert("shop", "b", "{\"n\":2}"));
         // Another node's refresh, which has not reached this one's copy of the metadata.
         long[] tails = rig.log.stream().mapToLong(List::size).toArray();
-        long version = rig.state.values().get("refreshed").version();
-        rig.commit(new Command.Put(Map.of("refreshed", version), Map.of("refreshed", Wire.encode(tails)), List.of()));
+        long version = rig.state.values().get("refreshed/shop").version();
+        rig.commit(new Command.Put(
+                Map.of("refreshed/shop", version), Map.of("refreshed/shop", Wire.encode(tails)), List.of()));
         rig.world.after(Duration.ofMillis(500), rig.cutFromLog::clear);
         assertThat(rig.count("shop", ALL)).isEqualTo(2);
     }

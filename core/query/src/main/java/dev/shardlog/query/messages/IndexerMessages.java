@@ -1,7 +1,5 @@
 package dev.shardlog.query.messages;
 
-import java.util.function.IntToLongFunction;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.query.aggregations.Partial;
@@ -10,10 +8,12 @@ import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.runtime.Compact;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What indexers are asked. One that cannot answer yet fails transiently, and the caller tries another. */
@@ -60,7 +60,11 @@ public final class IndexerMessages {
      */
     public record Target(int partition, long[] floors) {
         public static Target of(Partition partition, IntToLongFunction floorOfShard) {
-            return new Target(partition.id(), partition.shards().stream().mapToLong(floorOfShard::applyAsLong).toArray());
+            return new Target(
+                    partition.id(),
+                    partition.shards().stream()
+                            .mapToLong(floorOfShard::applyAsLong)
+                            .toArray());
         }
     }
 

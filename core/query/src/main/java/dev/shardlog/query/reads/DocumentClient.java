@@ -1,6 +1,5 @@
 package dev.shardlog.query.reads;
 
-import dev.shardlog.query.routing.Refresher;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -14,7 +13,7 @@ import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.routing.Access;
-import dev.shardlog.query.routing.Refreshes;
+import dev.shardlog.query.routing.Refresher;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;

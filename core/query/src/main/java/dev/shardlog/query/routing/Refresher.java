@@ -61,7 +61,8 @@ public final class Refresher {
         nextIndexes.addAll(indexes);
         tails.forEach((shard, tail) -> nextTails.merge(shard, tail, Math::max));
         if (nextCommit == null) {
-            nextCommit = committing.handleAsync((done, error) -> Done.DONE, loop).thenCompose(idle -> commit());
+            nextCommit =
+                    committing.handleAsync((done, error) -> Done.DONE, loop).thenCompose(idle -> commit());
         }
         return nextCommit;
     }

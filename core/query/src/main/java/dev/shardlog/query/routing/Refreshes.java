@@ -1,22 +1,22 @@
 package dev.shardlog.query.routing;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.List;
-import java.util.Collection;
-import dev.shardlog.documents.mapping.Names;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.runtime.Wire;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The floors: for each shard, the position that searches of an index must reflect. They live in the metadata, so they bind a
@@ -48,7 +48,10 @@ public final class Refreshes {
 
     /** It rises with each change of any floor. */
     public static long version(ClusterState state) {
-        return state.values(COMMON).values().stream().mapToLong(Stored::version).max().orElse(0);
+        return state.values(COMMON).values().stream()
+                .mapToLong(Stored::version)
+                .max()
+                .orElse(0);
     }
 
     /** One attempt to raise the floors of these indexes to these tails. Losing to another refresh is a transient failure. */
@@ -63,9 +66,12 @@ public final class Refreshes {
 
     private static Command.Put raising(ClusterState state, List<String> indexes, Map<Integer, Long> tails) {
         // An alias may have stood for any index when the writes were logged.
-        boolean bindsAll = indexes.size() > MOST_INDEXES || indexes.stream().anyMatch(name -> Names.isAlias(state, name));
+        boolean bindsAll =
+                indexes.size() > MOST_INDEXES || indexes.stream().anyMatch(name -> Names.isAlias(state, name));
         Map<String, byte[]> writes = new TreeMap<>();
-        for (String key : bindsAll ? List.of(COMMON) : indexes.stream().map(OF_INDEX::concat).toList()) {
+        for (String key : bindsAll
+                ? List.of(COMMON)
+                : indexes.stream().map(OF_INDEX::concat).toList()) {
             long[] floors = highestOf(state, List.of(key));
             long[] raised = floors.clone();
             tails.forEach((shard, tail) -> raised[shard] = Math.max(raised[shard], tail));
@@ -78,7 +84,8 @@ public final class Refreshes {
             writes.put(COMMON, Wire.encode(highestOf(state, merged)));
         }
         Map<String, Long> expected = new TreeMap<>();
-        Stream.concat(writes.keySet().stream(), merged.stream()).forEach(key -> expected.put(key, state.versionOf(key)));
+        Stream.concat(writes.keySet().stream(), merged.stream())
+                .forEach(key -> expected.put(key, state.versionOf(key)));
         return new Command.Put(expected, writes, merged);
     }
 

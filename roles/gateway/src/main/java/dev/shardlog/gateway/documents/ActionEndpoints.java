@@ -208,9 +208,8 @@ public final class ActionEndpoints {
                 .thenCompose(request -> memory.forSources(
                         request,
                         () -> writer.write(request)
-                                .thenCompose(acks -> refresh.equals("false")
-                                        ? completedFuture(true)
-                                        : reveal(request, acks))
+                                .thenCompose(
+                                        acks -> refresh.equals("false") ? completedFuture(true) : reveal(request, acks))
                                 .thenCompose(confirmed -> {
                                     DocumentJson.Context context = new DocumentJson.Context(
                                             metadata.state()

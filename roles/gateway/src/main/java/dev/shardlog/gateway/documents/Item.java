@@ -30,7 +30,7 @@ final class Item {
 
     Outcome outcome = Outcome.FORGOTTEN;
 
-    /** Whether its request asked for a refresh that could not be stored. */
+    /** Whether its request asked for a refresh that did not finish. */
     boolean unrefreshed;
 
     Item(Action action, boolean keyed) {
@@ -86,7 +86,7 @@ final class Item {
     private @Nullable ApiError whyIncomplete(Ack at) {
         String applied = "the write is applied, at position " + at.position() + " of shard " + at.shard();
         return unrefreshed
-                ? unknown(applied + ", but the metadata did not store its refresh in time, so a search may miss it")
+                ? unknown(applied + ", but its refresh did not finish in time, so a search may miss it")
                 : null;
     }
 

@@ -1,10 +1,10 @@
 package dev.shardlog.indexer.log;
 
-import java.util.BitSet;
 import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -168,7 +168,8 @@ public final class Lag {
     }
 
     private boolean isInBacklogAt(long ns) {
-        return lastMillis > TOLERATED.toMillis() || (probing && tails.size() == shards.size() && ns - probedNs > TOLERATED.toNanos());
+        return lastMillis > TOLERATED.toMillis()
+                || (probing && tails.size() == shards.size() && ns - probedNs > TOLERATED.toNanos());
     }
 
     /** Whether it has long got nothing of some shard, and so may lack writes of any age. */
