@@ -36,6 +36,7 @@
     <module>roles/coordinator</module>
     <module>roles/indexer</module>
     <module>roles/gateway</module>
+    <module>tools/recovery</module>
     <module>tools/node</module>
     <module>tools/bench</module>
     <module>tools/cli</module>
@@ -256,6 +257,11 @@
       <dependency>
         <groupId>dev.shardlog</groupId>
         <artifactId>shardlog-coordinator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.shardlog</groupId>
+        <artifactId>shardlog-recovery</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,6 +1,6 @@
 # hang-34: going on from old metadata waited for a segment that had been packed since
 
-**Open in part.** **Found by** a tester of the operator's tools (a model), on real processes.
+**Fixed** in 0.5.0. **Found by** a tester of the operator's tools (a model), on real processes.
 
 **How it showed.** Every member has an old disk, and the operator accepts that loss by the runbook's steps. A shard on objects stayed red if those disks were over a minute old, and health blamed the bucket. It takes more bad disks than any promise covers.
 
@@ -12,5 +12,5 @@
 
 **Cost.** A listing for each attempt of a seal that would have failed.
 
-**What is left.** After cleanup the segment is gone on either backend, and the shard waits (`orHasBeenCleanedUp` is expected to fail). Going on then is recovery from a backup, which does not exist: the producers' checkpoint went with the segment.
-Segment ids are also used again, which is [loss-30](loss-30.md).
+**The rest.** After cleanup the segment was gone on either backend, and the shard still waited. [`recover`](../recovery.md) has replaced the runbook's steps, and a rebuilt chain starts at the first segment that is left.
+`anOperatorCanGoOnFromOldMetadataWhoseOpenSegmentHasBeenCleanedUp` was expected to fail before.

@@ -1,23 +1,21 @@
-# loss-30: after going on from old metadata, the lost history's records were read as new ones
+# loss-30: going on from old metadata lost writes, while health was green
 
-**Open in part:** fixed on objects, and not on brokers. **Suspected by** a tester of the operator's tools, and reproduced in simulation by a fixer (models).
+**Fixed** in 0.5.0. **Suspected by** a tester of the operator's tools, reproduced in simulation by a fixer, and shown on real processes by an independent tester (all models).
 
-**How it showed.** Every metadata disk was old, and the operator went on by the runbook. Writes that were acknowledged after that were packed, and a consumer then got writes of the lost history at their positions.
+**How it showed.** Every metadata disk was old, and the operator went on by the runbook, which said to delete each node's `seen-version`. Forty writes of the lost history came back after new ones.
+Nine of ten documents vanished with no rejection. An index took writes and answered 503. On objects, an indexer once skipped 100 new writes.
 
-**Cause.** Epochs start again where the old disk left them, so segment ids are used twice. A pack was found by its segment's id alone.
+**Cause.** The step only silenced the witnesses. Epochs started again where the old disk left them, so segment ids were used twice, and brokers and indexers took one segment for the other.
+The log also kept drops and fields that the metadata had forgotten.
 
-**Fix.** A pack's key ends in the incarnation whose objects it was made from, and a read takes no pack of another. Incarnations are random, so they do not repeat. Older packs name none, and match any.
+**Fix.** The step is withdrawn, and [`recover`](../recovery.md) takes its place. The archive brings back the forgotten commands, every counter jumps, and takeovers rebuild the chains.
+So the writes of the lost time are no longer lost at all.
 
-**Test.** `OldMetadataTest.aPackOfTheLostHistoryIsNotReadInPlaceOfANewOne`, whose steps were seen to fail first.
+**Tests.** The first four of `RecoverTest` are the tester's five cases, and now also demand the writes of the lost time. `OldMetadataTest.blocksOfTheLostHistoryOnBrokersDoNotFollowNewOnes` was expected to fail before.
 
-**Cost.** 17 more bytes in a pack's key. 0.3.0 cannot read the new packs.
+## What was tried before
 
-## What is left
-
-Brokers also keep blocks by id alone. If the lost segment was longer than its namesake, the next takeover finds the rest of it, and those writes appear after the new ones.
-`norAreItsBlocksOnBrokers` is expected to fail. With a shorter lost segment, four seeds read only the new writes; nothing guarantees that. Indexers' files and snapshots know a lost write by its epoch, so they may keep one too; that was read and not run.
-
-The cure is to skip epochs, and the numbers of copies. These ways were weighed, and none was built:
+0.4.0 put the incarnation into each pack's key, which kept the two histories apart on objects only. These ways to skip epochs without a command were weighed, and none was built:
 
 | Way | Against it |
 |---|---|

@@ -38,6 +38,10 @@
     </dependency>
     <dependency>
       <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-recovery</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-indexer</artifactId>
     </dependency>
     <dependency>

@@ -42,6 +42,10 @@
     </dependency>
     <dependency>
       <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-recovery</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-indexer</artifactId>
     </dependency>
     <dependency>

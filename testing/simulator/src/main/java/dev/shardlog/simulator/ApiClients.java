@@ -196,8 +196,7 @@ final class ApiClients {
                             && record.write().index().equals(SCRATCH))
                     .count();
             History.check(drops <= deletions, "a request deletes an index at most once", shard, drops);
-            JsonNode digest = http.await("GET /_log/shards/" + shard + "/_digest", "");
-            require(digest.path("agree").booleanValue(), true, "replicas agree: " + digest);
+            requireAgreement(http, shard);
         }
         http.await("POST /_refresh", "");
         JsonNode existing = http.await("GET /_mapping", "");
@@ -213,6 +212,11 @@ final class ApiClients {
                 "a dynamic field keeps its cents");
         auditRejections(replay);
         names.audit();
+    }
+
+    static void requireAgreement(Http http, int shard) {
+        JsonNode digest = http.await("GET /_log/shards/" + shard + "/_digest", "");
+        require(digest.path("agree").booleanValue(), true, "replicas agree: " + digest);
     }
 
     /** A mended fault is reported for a while. */

@@ -1,6 +1,7 @@
 package dev.shardlog.simulator;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.TimelineJump;
 import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Gap;
@@ -12,10 +13,13 @@ import java.util.function.Consumer;
 
 /** Checks every state that any node sees against every other. */
 public final class ChainWatch implements Consumer<ClusterState> {
+    /** A recovery may join the same writes from other segments. */
+    private record Linked(int timeline, SegmentId id) {}
+
     private final Map<Long, ClusterState> byVersion = new HashMap<>();
     private final Map<SegmentId, String> backends = new HashMap<>();
     private final Map<SegmentId, SegmentId> originals = new HashMap<>();
-    private final Map<SegmentId, Segment> segments = new HashMap<>();
+    private final Map<Linked, Segment> segments = new HashMap<>();
 
     private boolean hasLostTwoBrokers;
 
@@ -31,15 +35,29 @@ public final class ChainWatch implements Consumer<ClusterState> {
 
     private void check(ClusterState state, int shard, Chain chain) {
         hasLostTwoBrokers |= Losses.isTailInDoubt(state, shard);
-        History.check(chain.head() <= state.needed(shard), "cleanup waits for every consumer", shard, chain.head());
+        if (chain.isRebuilding()) {
+            return;
+        }
+        int timeline = TimelineJump.timelineOf(state.version());
+        // A recovered consumer may have passed more than the metadata says. It notices by itself if it is robbed.
+        History.check(
+                timeline > 0 || chain.head() <= state.needed(shard),
+                "cleanup waits for every consumer",
+                shard,
+                chain.head());
         long next = chain.head();
         for (Segment segment : chain.segments()) {
             if (segment.start() == next + Gap.AFTER_LOST_BROKERS && hasLostTwoBrokers) {
                 next = segment.start();
             }
-            History.check(segment.start() == next, "segments meet end to start", shard, next);
+            History.check(
+                    segment.start() == next || (timeline > 0 && next >= 0 && segment.start() > next),
+                    "segments meet end to start",
+                    shard,
+                    next);
             next = segment.endPosition().orElse(-1);
-            Segment first = segments.merge(segment.id(), segment, (known, seen) -> known.end() == null ? seen : known);
+            Segment first = segments.merge(
+                    new Linked(timeline, segment.id()), segment, (known, seen) -> known.end() == null ? seen : known);
             History.check(
                     first.start() == segment.start()
                             && backends.computeIfAbsent(segment.storedAs(), id -> segment.backend())

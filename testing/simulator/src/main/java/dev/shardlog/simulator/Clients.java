@@ -20,6 +20,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,8 +38,10 @@ public final class Clients {
     private final SimCluster cluster;
     private final World world;
     private final History history;
-    private final SimCluster.Running operator;
-    private final LogReader reader;
+    private final List<SimNode> producing = new ArrayList<>();
+    private final List<SimConsumer> consumers = new ArrayList<>();
+    private SimCluster.Running operator;
+    private LogReader reader;
     private int producers;
     private int unanswered;
     private boolean writing = true;
@@ -80,6 +83,7 @@ public final class Clients {
     public void pipeline(Duration period, ProducerOptions options) {
         int number = producers++;
         SimNode node = world.start("producer-" + number);
+        producing.add(node);
         Producer producer = new Producer(node, router(node), options.withPatience(Duration.ofHours(1)));
         repeat(node, period, again -> {
             List<Write> writes = draw(node, number);
@@ -92,6 +96,7 @@ public final class Clients {
     public void oneAtATime(Duration period) {
         int number = producers++;
         SimNode node = world.start("producer-" + number);
+        producing.add(node);
         List<Router> gateways = List.of(router(node), router(node));
         ProducerId id = ProducerId.issue(node);
         AtomicLong sequences = new AtomicLong();
@@ -163,13 +168,24 @@ public final class Clients {
     /** Registers a consumer, which reads nothing until it is told to. */
     public SimConsumer consumer(String name, boolean labelled) {
         ClusterState state = world.await(commit(new ConsumerCommand.Subscribe(name)));
-        SimCluster.Running process = cluster.attach(name);
-        return new SimConsumer(
-                process,
-                readerOn(process),
-                history,
-                requireNonNull(state.consumers().get(name)),
-                labelled);
+        consumers.add(new SimConsumer(
+                cluster.attach(name), history, requireNonNull(state.consumers().get(name)), labelled));
+        return consumers.getLast();
+    }
+
+    /** Kills the producers, whose resends would double the writes that a gap has swallowed. */
+    void abandonWrites() {
+        producing.forEach(SimNode::kill);
+        unanswered = 0;
+    }
+
+    /** Restarts those that follow the metadata as nodes do, which no process may do across a recovery. */
+    void reconnect() {
+        history.noteRecovery();
+        operator.node().kill();
+        operator = cluster.attach("operator");
+        reader = readerOn(operator);
+        consumers.forEach(consumer -> consumer.restart(cluster));
     }
 
     /** Orders a switch, unless another order gets in first. */

@@ -42,6 +42,8 @@ public final class History {
         @Nullable
         String label;
 
+        int recoveriesAtLabel;
+
         Slot(LogRecord record) {
             this.record = record;
         }
@@ -55,6 +57,7 @@ public final class History {
     private final List<NavigableMap<Long, Slot>> logs = new ArrayList<>();
     private final Map<Integer, Set<Gap>> gaps = new HashMap<>();
     private final long[] ackedUntil;
+    private int recoveries;
 
     public History(int shards) {
         this.shards = shards;
@@ -88,8 +91,13 @@ public final class History {
                 String label = segment.id().toString();
                 String backend = backends.computeIfAbsent(segment.storedAs(), id -> segment.backend());
                 check(backend.equals(segment.backend()), "one backend holds it", shard, record.position());
-                check(slot.label == null || slot.label.equals(label), "one segment holds it", shard, record.position());
+                check(
+                        slot.label == null || slot.recoveriesAtLabel < recoveries || slot.label.equals(label),
+                        "one segment holds it",
+                        shard,
+                        record.position());
                 slot.label = label;
+                slot.recoveriesAtLabel = recoveries;
             }
         }
     }
@@ -169,6 +177,11 @@ public final class History {
             reached = Math.max(reached, gap.to());
         }
         return skipped;
+    }
+
+    /** Where two segments have the same writes, a rebuild cannot know which link had won, and may choose the other. */
+    void noteRecovery() {
+        recoveries++;
     }
 
     /** Excuses the positions of a gap from being read. Returns whether it is a new one. */

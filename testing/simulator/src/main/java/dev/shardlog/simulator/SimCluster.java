@@ -2,7 +2,7 @@ package dev.shardlog.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shardlog.archive.Archive;
+import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -19,6 +19,7 @@ import dev.shardlog.gateway.Gateway;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.metadata.MetadataMember;
+import dev.shardlog.recovery.NodeReport;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Presence;
@@ -75,12 +76,14 @@ public final class SimCluster {
     private final Map<String, String> backendOf = new HashMap<>();
     private final Map<String, Address> addresses = new HashMap<>();
     private final Map<String, Seen> seenVersions = new HashMap<>();
+    private final Map<String, ClusterState> lastStates = new HashMap<>();
     private final Map<String, Duration> skews = new HashMap<>();
     private final Map<String, Gateway> gateways = new HashMap<>();
     private final Map<String, MetadataMember> metadataMembers = new HashMap<>();
     private final boolean servesHttp;
     private final UnaryOperator<String> zones;
     private List<Address> members;
+    private List<String> keptOff = List.of();
     private long tableBytes = 64 << 20;
     private final List<Consumer<ClusterState>> watchers = new ArrayList<>();
     private ClusterState newest = ClusterState.UNCREATED;
@@ -179,15 +182,22 @@ public final class SimCluster {
 
     /** Restarts the metadata members together on another list: without those dropped, and with some new ones. */
     public void relistMembers(List<String> dropped, int added) {
-        dropped.forEach(roles::remove);
-        List<String> kept = names(Role.METADATA);
-        IntStream.rangeClosed(1, added)
-                .forEach(nth -> roles.put("metadata-" + (processes.size() + nth), Role.METADATA));
-        members = names(Role.METADATA).stream().map(World::addressOf).toList();
+        List<String> kept = names(Role.METADATA).stream()
+                .filter(name -> !dropped.contains(name))
+                .toList();
+        listMembers(dropped, added);
         kept.forEach(name -> node(name).kill());
         for (String name : names(Role.METADATA)) {
             start(name, kept.contains(name) ? node(name).disk() : new SimDisk(world.random()));
         }
+    }
+
+    /** Changes the list that nodes start with. */
+    void listMembers(List<String> dropped, int added) {
+        dropped.forEach(roles::remove);
+        IntStream.rangeClosed(1, added)
+                .forEach(nth -> roles.put("metadata-" + (processes.size() + nth), Role.METADATA));
+        members = names(Role.METADATA).stream().map(World::addressOf).toList();
     }
 
     /** Turns off, for good, the nodes that the cluster has let go. */
@@ -213,6 +223,9 @@ public final class SimCluster {
 
     /** Starts a node of the cluster on the given disk. */
     public void start(String name, SimDisk disk) {
+        if (keptOff.contains(name)) {
+            return;
+        }
         Running process = attach(name, disk);
         SimNode node = process.node();
         Role role = roleOf(name);
@@ -222,6 +235,7 @@ public final class SimCluster {
         MetadataClient metadata = process.metadata();
         metadata.testifyAs(name, seenVersions.getOrDefault(name, Seen.NOTHING));
         metadata.onChange(() -> seenVersions.put(name, metadata.seen()));
+        metadata.onChange(() -> lastStates.put(name, metadata.state()));
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members));
@@ -247,14 +261,18 @@ public final class SimCluster {
         seenVersions.put(name, old);
     }
 
-    /** Takes the runbook's steps for going on from an old disk of a lone metadata member. */
-    public void goOnFrom(SimDisk old) {
-        names().forEach(name -> node(name).kill());
-        seenVersions.clear();
-        bucket.keys(Archive.PREFIX).forEach(bucket::lose);
-        newest = ClusterState.UNCREATED;
-        names().forEach(name ->
-                start(name, roleOf(name) == Role.METADATA ? old : node(name).disk()));
+    /** What a node's disk tells a recovery. */
+    NodeReport.Stored storedBy(String name) {
+        Seen seen = seenVersions.getOrDefault(name, Seen.NOTHING);
+        ClusterState last = seen.version() == 0 ? ClusterState.UNCREATED : requireNonNull(lastStates.get(name));
+        return new NodeReport.Stored(
+                seen, ArchiveState.of(last).archivedVersion(), ArchiveState.debt(last), seen.version() > 0);
+    }
+
+    /** Kills these nodes, and lets no fault that ends start them, until the next call. */
+    void keepOff(List<String> names) {
+        keptOff = names;
+        names.forEach(name -> node(name).kill());
     }
 
     private String zoneOf(String name) {

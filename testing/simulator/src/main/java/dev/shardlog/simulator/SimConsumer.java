@@ -18,18 +18,19 @@ import java.util.TreeMap;
 public final class SimConsumer {
     private static final Duration PAUSE = Duration.ofMillis(100);
 
-    private final SimCluster.Running process;
-    private final LogReader reader;
     private final History history;
     private final long generation;
     private final boolean labelled;
     private final NavigableMap<Integer, Long> positions;
+    private SimCluster.Running process;
+    private LogReader reader;
+    private boolean committing;
     private boolean following;
     private String lastFailure = "";
 
-    SimConsumer(SimCluster.Running process, LogReader reader, History history, Subscription start, boolean labelled) {
+    SimConsumer(SimCluster.Running process, History history, Subscription start, boolean labelled) {
         this.process = process;
-        this.reader = reader;
+        this.reader = Clients.readerOn(process);
         this.history = history;
         this.generation = start.generation();
         this.labelled = labelled;
@@ -47,12 +48,26 @@ public final class SimConsumer {
 
     /** From now on, lets cleanup have what it has read. */
     public SimConsumer commit() {
+        committing = true;
         SimNode node = process.node();
         node.every(
                 Duration.ofMillis(700),
                 () -> node.detach(process.metadata()
                         .commit(new ConsumerCommand.Pass(node.name(), generation, new TreeMap<>(positions)))));
         return this;
+    }
+
+    /** Goes on from its positions, in a new process. */
+    void restart(SimCluster cluster) {
+        process.node().kill();
+        process = cluster.attach(process.node().name());
+        reader = Clients.readerOn(process);
+        if (following) {
+            positions.keySet().forEach(this::readOn);
+        }
+        if (committing) {
+            commit();
+        }
     }
 
     public boolean hasReached(Map<Integer, Long> tails) {

@@ -22,6 +22,9 @@ public final class Simulation {
     /** From this seed on, addresses also change hands, and the metadata members change. */
     public static final long FIRST_WITH_MOVES = 1_000_000_000;
 
+    /** From this seed on, the metadata is destroyed or rewound, and recovered. */
+    public static final long FIRST_WITH_DISASTERS = 2_000_000_000;
+
     private static final Duration FAULTS_FOR = Duration.ofSeconds(8);
 
     private static final List<Duration> RETENTIONS = List.of(
@@ -80,6 +83,13 @@ public final class Simulation {
             cluster.bucket().setListingLag(Duration.ZERO, Duration.ofSeconds(random.nextInt(3) * 5L));
             cluster.awaitGreen();
             Clients clients = new Clients(cluster);
+            if (seed >= FIRST_WITH_DISASTERS) {
+                DisasterTrial trial = new DisasterTrial(cluster, clients, Disasters.Kind.of(seed));
+                story = trial.story();
+                trial.run();
+                return new Summary(
+                        world.trace(), clients.history().ackedWrites(), chains.segments(), story.size(), false);
+            }
             Nemesis nemesis = new Nemesis(cluster, clients, seed >= FIRST_WITH_MOVES);
             story = nemesis.story();
             boolean waits = false;

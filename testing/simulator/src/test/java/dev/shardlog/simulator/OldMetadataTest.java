@@ -9,7 +9,6 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.loglet.Registry.Liveness;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
@@ -17,7 +16,6 @@ import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,14 +220,12 @@ final class OldMetadataTest {
     }
 
     @Test
-    @KnownBug(id = "hang-34", failsWith = "lacks the object")
     void anOperatorCanGoOnFromOldMetadataWhoseOpenSegmentHasBeenPacked() {
         assertGoesOnFromAnOpenSegmentOnObjects(false);
     }
 
     @Test
-    @KnownBug(id = "hang-34", failsWith = "lacks the object")
-    void orHasBeenCleanedUp() {
+    void anOperatorCanGoOnFromOldMetadataWhoseOpenSegmentHasBeenCleanedUp() {
         assertGoesOnFromAnOpenSegmentOnObjects(true);
     }
 
@@ -250,7 +246,7 @@ final class OldMetadataTest {
             cluster.bucket().keys("log/packs/").forEach(cluster.bucket()::lose);
         }
         cluster.node("operator").kill();
-        cluster.goOnFrom(old);
+        StoppedCluster.goOnFrom(cluster, old);
         world.runFor(Duration.ofSeconds(20));
         assertThat(cluster.condition("writer-1").waitingFor()).isEmpty();
 
@@ -260,17 +256,16 @@ final class OldMetadataTest {
 
     @Test
     void aPackOfTheLostHistoryIsNotReadInPlaceOfANewOne() {
-        assertReadsOnlyTheNewHistory(OBJECTS, 2);
+        assertReadsEachWriteAtItsPosition(OBJECTS, 2);
     }
 
     @Test
-    @KnownBug(id = "loss-30", failsWith = "out of bounds for length 30")
-    void norAreItsBlocksOnBrokers() {
-        assertReadsOnlyTheNewHistory(BROKERS, 6);
+    void blocksOfTheLostHistoryOnBrokersDoNotFollowNewOnes() {
+        assertReadsEachWriteAtItsPosition(BROKERS, 6);
     }
 
-    /** Both histories take the same steps, so their segments get the same ids. The new one writes for 3 s. */
-    private static void assertReadsOnlyTheNewHistory(String backend, int lostSeconds) {
+    /** Both histories take the same steps, so their segments would get the same ids if no epoch were skipped. The new one writes for 3 s. */
+    private static void assertReadsEachWriteAtItsPosition(String backend, int lostSeconds) {
         World world = new World(2);
         SimCluster cluster =
                 new SimCluster(world, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 0, Duration.ofHours(1)), BROKERS);
@@ -278,15 +273,12 @@ final class OldMetadataTest {
         SimDisk old = cluster.node(FIRST).disk().copy();
         cluster.reboot("writer-1");
         world.runFor(Duration.ofSeconds(3));
-        Clients lost = new Clients(cluster);
-        // The two histories must not make the same writes.
-        IntStream.range(0, 100).forEach(unsent -> lost.history().newWrite(-1, "unsent", 0));
-        writeAndLeave(cluster, lost, backend, lostSeconds);
-
-        cluster.node("operator").kill();
-        cluster.goOnFrom(old);
-        world.runFor(Duration.ofSeconds(10));
         Clients clients = new Clients(cluster);
+        writeAndLeave(cluster, clients, backend, lostSeconds);
+
+        StoppedCluster.goOnFrom(cluster, old);
+        clients.reconnect();
+        world.runFor(Duration.ofSeconds(10));
         writeAndLeave(cluster, clients, backend, 3);
         cluster.reboot("writer-1");
         cluster.reboot("object-log-1");

@@ -32,8 +32,16 @@ class SimulationTest {
                 .hasSizeLessThan(2);
     }
 
+    @Test
+    void seedsThatDestroyTheMetadataLoseOnlyWhatAnOperatorAccepts() {
+        assertThat(LongStream.range(0, 70)
+                        .parallel()
+                        .mapToObj(nth -> Simulation.run(Simulation.FIRST_WITH_DISASTERS + nth)))
+                .allMatch(run -> run.writes() > 0);
+    }
+
     @ParameterizedTest
-    @ValueSource(longs = {3, 16, 41, Simulation.FIRST_WITH_MOVES})
+    @ValueSource(longs = {3, 16, 41, Simulation.FIRST_WITH_MOVES, Simulation.FIRST_WITH_DISASTERS})
     void aSeedReplays(long seed) {
         assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed));
     }

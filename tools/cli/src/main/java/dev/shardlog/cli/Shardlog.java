@@ -6,6 +6,7 @@ import dev.shardlog.cli.nodes.CertsCommand;
 import dev.shardlog.cli.nodes.DownCommand;
 import dev.shardlog.cli.nodes.InitCommand;
 import dev.shardlog.cli.nodes.MoveBucketCommand;
+import dev.shardlog.cli.nodes.RecoverCommand;
 import dev.shardlog.cli.nodes.RunCommand;
 import dev.shardlog.cli.nodes.UpCommand;
 import dev.shardlog.cli.operate.ConsumersCommand;
@@ -69,6 +70,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DrainCommand.class,
             MoveBucketCommand.class,
             DeclareLostCommand.class,
+            RecoverCommand.class,
             SetCommand.class,
             TestCommand.class,
             ReleaseCommand.class

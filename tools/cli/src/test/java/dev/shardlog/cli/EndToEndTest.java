@@ -21,8 +21,6 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.testkit.Minio;
 import dev.shardlog.testkit.Ports;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -40,8 +38,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,41 +57,21 @@ class EndToEndTest {
     @TempDir
     Path dir;
 
-    private final StringBuilder everythingPrinted = new StringBuilder();
+    private Terminal terminal;
 
-    private record Outcome(int status, String printed) {}
-
-    private Outcome shardlog(String line) {
-        StringWriter printed = new StringWriter();
-        int status = Shardlog.commandLine()
-                .setOut(new PrintWriter(printed, true))
-                .setErr(new PrintWriter(printed, true))
-                .execute(Stream.concat(Stream.of(line.split(" ")), Stream.of("--dir", dir.toString()))
-                        .toArray(String[]::new));
-        everythingPrinted.append(printed);
-        return new Outcome(status, printed.toString());
-    }
-
-    private String succeeds(String line) {
-        Outcome outcome = shardlog(line);
-        assertThat(outcome.status()).as(outcome.printed()).isZero();
-        return outcome.printed();
-    }
-
-    private String fails(String line) {
-        Outcome outcome = shardlog(line);
-        assertThat(outcome.status()).as(outcome.printed()).isNotZero();
-        return outcome.printed();
+    @BeforeEach
+    void openTerminal() {
+        terminal = new Terminal(dir);
     }
 
     @AfterEach
     void down() {
-        shardlog("down");
+        terminal.run("down");
     }
 
     @Test
     void everyWriteSurvivesASwitchThereAndBackAndARestart() throws Exception {
-        succeeds("up --shards " + SHARDS + " --port " + PORT);
+        terminal.succeeds("up --shards " + SHARDS + " --port " + PORT);
         assertThat(Files.getPosixFilePermissions(ClusterFile.file(dir)))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
@@ -104,11 +82,11 @@ class EndToEndTest {
             assertHolds(client.http(), acked, THERE_AND_BACK);
         }
         steerASwitchInWaves();
-        assertThat(fails("switch --to tape")).contains("tape");
-        assertThat(fails("up --node nobody")).contains("no node 'nobody'");
+        assertThat(terminal.fails("switch --to tape")).contains("tape");
+        assertThat(terminal.fails("up --node nobody")).contains("no node 'nobody'");
 
         cluster.kill("writer-1");
-        succeeds("up --node writer-1");
+        terminal.succeeds("up --node writer-1");
         assertThat(cluster.manifest().node("writer-1").pid())
                 .isNotEqualTo(manifest.node("writer-1").pid());
         String broker = String.valueOf(manifest.node("broker-1").pid());
@@ -116,16 +94,17 @@ class EndToEndTest {
                         .start()
                         .waitFor())
                 .isZero();
-        assertThat(succeeds("down")).contains("Stopped " + manifest.nodes().size());
+        assertThat(terminal.succeeds("down"))
+                .contains("Stopped " + manifest.nodes().size());
         assertThat(cluster.isRunning()).isFalse();
-        assertThat(fails("status")).contains("is not running");
+        assertThat(terminal.fails("status")).contains("is not running");
 
         Path other = Files.writeString(
                 dir.resolve("other.yaml"), "{endpoints: ['http://127.0.0.1:" + PORT + "'], region: r, name: other}");
-        assertThat(succeeds("up --shards 9 --bucket " + other))
+        assertThat(terminal.succeeds("up --shards 9 --bucket " + other))
                 .contains("keeps the 'shards'", "--bucket is not used: ", "object-log-1", "is green");
         assertThat(Path.of(manifest.node("indexer-1").data(), "state")).isNotEmptyDirectory();
-        assertThat(succeeds("status")).contains(SHARDS + " on brokers");
+        assertThat(terminal.succeeds("status")).contains(SHARDS + " on brokers");
         try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
             assertHolds(api, acked, THERE_AND_BACK);
         }
@@ -133,41 +112,44 @@ class EndToEndTest {
     }
 
     private void loadAsADryRunForetells() throws IOException {
-        succeeds("load cards " + Files.writeString(dir.resolve("first.jsonl"), "{\"id\":\"a\",\"code\":1.5}"));
+        terminal.succeeds("load cards " + Files.writeString(dir.resolve("first.jsonl"), "{\"id\":\"a\",\"code\":1.5}"));
         Path second =
                 Files.writeString(dir.resolve("second.jsonl"), "{\"id\":\"b\",\"code\":\"89490200001234567891\"}");
-        assertThat(fails("load cards " + second + " --dry-run")).contains("1 of 1 rows were rejected");
-        assertThat(fails("load cards " + second)).contains("1 of 1 rows were rejected");
+        assertThat(terminal.fails("load cards " + second + " --dry-run")).contains("1 of 1 rows were rejected");
+        assertThat(terminal.fails("load cards " + second)).contains("1 of 1 rows were rejected");
     }
 
     private void steerASwitchInWaves() {
         String canary = "switch --to objects --canary 1 --hold --soak 0s";
-        assertThat(succeeds(canary + " --dry-run")).contains("wave 1: 0, then hold", "passed", "Nothing was ordered");
-        assertThat(succeeds(canary)).contains("holds with 1 of " + SHARDS);
-        assertThat(succeeds(canary)).contains("is this switch", "holds with 1 of " + SHARDS);
-        assertThat(succeeds("status")).contains("1 on objects", "paused");
-        assertThat(succeeds("resume --json").lines().toList().getLast()).startsWith("{\"event\":\"done\"");
-        assertThat(fails("pause")).contains("is done");
-        assertThat(succeeds("rollback")).contains(SHARDS + " shards are on brokers");
-        assertThat(fails("consumers --drop indexer-1 --yes")).contains("is an indexer");
-        assertThat(succeeds("history"))
+        assertThat(terminal.succeeds(canary + " --dry-run"))
+                .contains("wave 1: 0, then hold", "passed", "Nothing was ordered");
+        assertThat(terminal.succeeds(canary)).contains("holds with 1 of " + SHARDS);
+        assertThat(terminal.succeeds(canary)).contains("is this switch", "holds with 1 of " + SHARDS);
+        assertThat(terminal.succeeds("status")).contains("1 on objects", "paused");
+        assertThat(terminal.succeeds("resume --json").lines().toList().getLast())
+                .startsWith("{\"event\":\"done\"");
+        assertThat(terminal.fails("pause")).contains("is done");
+        assertThat(terminal.succeeds("rollback")).contains(SHARDS + " shards are on brokers");
+        assertThat(terminal.fails("consumers --drop indexer-1 --yes")).contains("is an indexer");
+        assertThat(terminal.succeeds("history"))
                 .containsSubsequence("in 2 waves", "paused after", "resumed", "finished", "rolled back");
     }
 
     @Test
     void overTlsANamedTokenWritesUntilItIsRevokedAndNoSecretShows() throws Exception {
-        succeeds("up --tls true --writers 1 --indexers 1 --object-stores 1 --shards " + SHARDS + " --port " + PORT);
+        terminal.succeeds(
+                "up --tls true --writers 1 --indexers 1 --object-stores 1 --shards " + SHARDS + " --port " + PORT);
         LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
         ClusterFile manifest = cluster.manifest();
         Path tokenFile = dir.resolve("shop.token");
-        succeeds("token create shop --rights read,write --out " + tokenFile);
-        assertThat(succeeds("token list")).contains("shop", "read,write");
+        terminal.succeeds("token create shop --rights read,write --out " + tokenFile);
+        assertThat(terminal.succeeds("token list")).contains("shop", "read,write");
         String token = Files.readString(tokenFile).strip();
         String asShop = " --url " + manifest.urls().getFirst() + " --token-file " + tokenFile;
-        assertThat(fails("status" + asShop)).contains("not trusted");
+        assertThat(terminal.fails("status" + asShop)).contains("not trusted");
         asShop += " --ca " + manifest.ca();
-        assertThat(succeeds("status --json" + asShop)).contains("certificate_expires_s");
-        assertThat(fails("switch --to objects" + asShop)).contains("lacks the right 'operate'");
+        assertThat(terminal.succeeds("status --json" + asShop)).contains("certificate_expires_s");
+        assertThat(terminal.fails("switch --to objects" + asShop)).contains("lacks the right 'operate'");
 
         List<Write> one = List.of(Write.delete("products", "none"));
         try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), token, manifest.trust())) {
@@ -179,11 +161,11 @@ class EndToEndTest {
             // A writer that has just started does not know the token yet, and must not turn it away for good.
             cluster.kill("writer-1");
             CompletableFuture<List<Ack>> acrossTheRestart = producer.append(one);
-            succeeds("up --node writer-1");
+            terminal.succeeds("up --node writer-1");
             await(acrossTheRestart);
-            succeeds("wait");
+            terminal.succeeds("wait");
 
-            succeeds("token revoke shop");
+            terminal.succeeds("token revoke shop");
             // It holds on the writer once that has heard of it.
             assertThatThrownBy(() -> {
                         while (true) {
@@ -192,18 +174,19 @@ class EndToEndTest {
                     })
                     .hasMessageContaining("revoked");
         }
-        assertThat(fails("status" + asShop)).contains("revoked");
+        assertThat(terminal.fails("status" + asShop)).contains("revoked");
 
+        StringBuilder shown = new StringBuilder(terminal.everythingPrinted());
         for (ClusterFile.Entry node : manifest.nodes()) {
-            everythingPrinted.append(Files.readString(cluster.log(node.name())));
-            everythingPrinted.append(cluster.process(node.name())
+            shown.append(Files.readString(cluster.log(node.name())));
+            shown.append(cluster.process(node.name())
                     .orElseThrow()
                     .info()
                     .commandLine()
                     .orElseThrow());
         }
         Secrets secrets = Secrets.read(dir.resolve("writer-1/secrets.yaml"));
-        assertThat(everythingPrinted)
+        assertThat(shown.toString())
                 .contains("listens on", "--config")
                 .doesNotContain(
                         secrets.secret(),
@@ -217,7 +200,7 @@ class EndToEndTest {
     @Tag("outside")
     void theLogGoesToMinioAndBack(@TempDir Path store) throws Exception {
         try (Minio minio = new Minio(store)) {
-            succeeds("up --bucket " + describe(minio, store) + " --shards " + SHARDS + " --port " + PORT);
+            terminal.succeeds("up --bucket " + describe(minio, store) + " --shards " + SHARDS + " --port " + PORT);
             ClusterFile manifest = ClusterFile.read(dir);
             assertThat(manifest.options().objectStores()).isZero();
             Map<String, Ack> acked = new ConcurrentHashMap<>();
@@ -232,17 +215,17 @@ class EndToEndTest {
     @Tag("outside")
     void theLogAndTheIndexComeBackFromTheBucketThatTheClusterMovedTo(@TempDir Path store) throws Exception {
         try (Minio minio = new Minio(store)) {
-            succeeds("up --metadata 1 --object-stores 1 --indexers 1 --shards " + SHARDS + " --port " + PORT);
+            terminal.succeeds("up --metadata 1 --object-stores 1 --indexers 1 --shards " + SHARDS + " --port " + PORT);
             ClusterFile manifest = ClusterFile.read(dir);
             Map<String, Ack> acked = new ConcurrentHashMap<>();
             String move = "move-bucket --to " + describe(minio, store);
             try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
                 underLoad(client, acked, "switch --to objects", move, move);
             }
-            succeeds("down");
+            terminal.succeeds("down");
             Files.move(Path.of(manifest.node("indexer-1").data()), store.resolve("lost-index"));
-            succeeds("up");
-            succeeds("wait");
+            terminal.succeeds("up");
+            terminal.succeeds("wait");
             LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN).kill("object-store-1");
             try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
                 assertHolds(api, acked, THERE_AND_BACK);
@@ -266,18 +249,19 @@ class EndToEndTest {
     @Test
     void aPortInUseIsNamedAndNothingIsCreated() throws IOException {
         try (ServerSocket taken = new ServerSocket(PORT + 1, 1, InetAddress.getLoopbackAddress())) {
-            assertThat(fails("up --port " + PORT)).contains("port " + taken.getLocalPort());
+            assertThat(terminal.fails("up --port " + PORT)).contains("port " + taken.getLocalPort());
         }
         assertThat(dir).isEmptyDirectory();
     }
 
     @Test
     void nodesAndBackendsComeAndGoUnderLoad() throws Exception {
-        succeeds("up --metadata 1 --object-stores 1 --indexers 1 --replicas 1 --shards " + SHARDS + " --port " + PORT);
+        terminal.succeeds(
+                "up --metadata 1 --object-stores 1 --indexers 1 --replicas 1 --shards " + SHARDS + " --port " + PORT);
         LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
-        assertThat(fails("remove broker-1")).contains("needs 3 other running servers");
-        assertThat(fails("remove indexer-1")).contains("the last indexer");
-        assertThat(fails("drain brokers --to objects")).contains("switch them first");
+        assertThat(terminal.fails("remove broker-1")).contains("needs 3 other running servers");
+        assertThat(terminal.fails("remove indexer-1")).contains("the last indexer");
+        assertThat(terminal.fails("drain brokers --to objects")).contains("switch them first");
         Map<String, Ack> acked = new ConcurrentHashMap<>();
         try (ShardlogClient client = ShardlogClient.connect(
                 cluster.manifest().urls(), cluster.manifest().token())) {
@@ -304,9 +288,11 @@ class EndToEndTest {
                 Thread.sleep(100);
             }
         }
-        succeeds("down");
-        assertThat(succeeds("up")).contains("is green");
-        assertThat(succeeds("status")).contains("writer-3", "indexer-2").doesNotContain("writer-1", "broker-");
+        terminal.succeeds("down");
+        assertThat(terminal.succeeds("up")).contains("is green");
+        assertThat(terminal.succeeds("status"))
+                .contains("writer-3", "indexer-2")
+                .doesNotContain("writer-1", "broker-");
         try (HttpApi api =
                 new HttpApi(cluster.manifest().urls(), cluster.manifest().token())) {
             assertHolds(api, acked, List.of("objects", "archive"));
@@ -315,12 +301,13 @@ class EndToEndTest {
 
     @Test
     void partitionsAndReplicasChangeUnderLoad() throws Exception {
-        succeeds("up --metadata 1 --object-stores 1 --zones 3 --retention 1s --shards " + SHARDS + " --port " + PORT);
+        terminal.succeeds(
+                "up --metadata 1 --object-stores 1 --zones 3 --retention 1s --shards " + SHARDS + " --port " + PORT);
         ClusterFile manifest =
                 LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN).manifest();
-        assertThat(succeeds("set")).contains("partitions=auto", "replicas=auto");
-        assertThat(fails("set partitions=5")).contains("auto, or from 1 to " + SHARDS);
-        assertThat(fails("set replicas=0")).contains("'replicas' must be auto");
+        assertThat(terminal.succeeds("set")).contains("partitions=auto", "replicas=auto");
+        assertThat(terminal.fails("set partitions=5")).contains("auto, or from 1 to " + SHARDS);
+        assertThat(terminal.fails("set replicas=0")).contains("'replicas' must be auto");
         Map<String, Ack> acked = new ConcurrentHashMap<>();
         try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
             HttpApi api = client.http();
@@ -328,20 +315,20 @@ class EndToEndTest {
             assertLayout(api, 1, 3, acked.size());
             underLoad(client, acked, "set partitions=3 replicas=2", "wait");
             assertLayout(api, 3, 2, acked.size());
-            assertThat(succeeds("status")).contains("PARTITION", "2 of 2");
+            assertThat(terminal.succeeds("status")).contains("PARTITION", "2 of 2");
             underLoad(client, acked, "set partitions=auto replicas=auto", "wait");
             assertLayout(api, 1, 3, acked.size());
         }
-        assertThat(succeeds("history")).contains("set the partitions to 3", "set the replicas to auto");
+        assertThat(terminal.succeeds("history")).contains("set the partitions to 3", "set the replicas to auto");
     }
 
     @Test
     void addReturnsOnlyWhenTheClusterKnowsTheNode() throws Exception {
-        succeeds("up --metadata 1 --object-stores 1 --writers 1 --indexers 0 --shards 1 --port " + PORT);
+        terminal.succeeds("up --metadata 1 --object-stores 1 --writers 1 --indexers 0 --shards 1 --port " + PORT);
         LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
         cluster.kill("metadata-1");
 
-        CompletableFuture<String> added = CompletableFuture.supplyAsync(() -> succeeds("add coordinator"));
+        CompletableFuture<String> added = CompletableFuture.supplyAsync(() -> terminal.succeeds("add coordinator"));
         while (cluster.manifest().nodes().stream().noneMatch(node -> node.name().equals("coordinator-2"))) {
             Thread.sleep(50);
         }
@@ -354,7 +341,7 @@ class EndToEndTest {
 
         cluster.start("metadata-1");
         added.join();
-        assertThat(succeeds("status")).contains("coordinator-2");
+        assertThat(terminal.succeeds("status")).contains("coordinator-2");
     }
 
     private static boolean listens(Address address) {
@@ -384,11 +371,11 @@ class EndToEndTest {
 
     @Test
     void aWrongOptionIsNamedAndNothingIsCreated() {
-        assertThat(fails("up --shard 4")).contains("'--shard'", "--shards");
-        assertThat(fails("up --shards many")).contains("'shards' cannot be 'many'");
-        assertThat(fails("up --retention soon")).contains("retention", "soon");
-        assertThat(fails("switch")).contains("--to");
-        assertThat(fails("status")).contains("no cluster in");
+        assertThat(terminal.fails("up --shard 4")).contains("'--shard'", "--shards");
+        assertThat(terminal.fails("up --shards many")).contains("'shards' cannot be 'many'");
+        assertThat(terminal.fails("up --retention soon")).contains("retention", "soon");
+        assertThat(terminal.fails("switch")).contains("--to");
+        assertThat(terminal.fails("status")).contains("no cluster in");
         assertThat(dir).isEmptyDirectory();
     }
 
@@ -415,7 +402,7 @@ class EndToEndTest {
         });
         for (String command : commands) {
             batches.acquire(20);
-            assertThat(succeeds(command))
+            assertThat(terminal.succeeds(command))
                     .contains(
                             command.startsWith("switch")
                                     ? "are on " + command.substring(command.lastIndexOf(' ') + 1)

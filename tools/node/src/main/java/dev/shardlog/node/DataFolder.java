@@ -3,8 +3,11 @@ package dev.shardlog.node;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.client.SeenVersion;
 import dev.shardlog.host.FolderDisk;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.recovery.NodeReport;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -70,6 +73,16 @@ public final class DataFolder implements AutoCloseable {
                             return Done.DONE;
                         })),
                 () -> scrub(loop, worker));
+    }
+
+    /** What a recovery needs to know of it. This blocks. */
+    public NodeReport.Stored stored() throws IOException {
+        Seen seen = SeenVersion.read(top);
+        return new NodeReport.Stored(
+                seen,
+                SeenVersion.readArchived(top),
+                SeenVersion.readDebt(top),
+                seen.version() > 0 && !disk().list().isEmpty());
     }
 
     /** The folder itself. */

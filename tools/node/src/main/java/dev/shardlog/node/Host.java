@@ -15,6 +15,7 @@ import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.recovery.NodeReport;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -154,7 +155,25 @@ public final class Host {
         return Done.DONE;
     }
 
+    /** A member counts as running whatever it has, since it could get a majority at any moment. */
+    private Done answerRecoveries() {
+        NodeConfig config = node.config();
+        network.serve(AskReport.class, request -> {
+            if (!request.name().equals(config.name())) {
+                throw new Failure(Failure.Kind.NOT_FOUND, "this is " + config.name());
+            }
+            NodeReport.Activity activity =
+                    config.role() == Role.METADATA || metadata().state().isCreated()
+                            ? NodeReport.Activity.RUNNING
+                            : NodeReport.Activity.STOPPED;
+            return loop.worker("report")
+                    .run(() -> new NodeReport(activity, node.data().stored()));
+        });
+        return Done.DONE;
+    }
+
     void listen() {
+        build(this::answerRecoveries);
         if (node.config().role() == Role.WRITER) {
             build(this::followTokens);
         } else {

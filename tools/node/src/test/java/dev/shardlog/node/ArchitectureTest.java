@@ -61,6 +61,7 @@ class ArchitectureTest {
             coordinator | runtime protocol loglet log cluster
             writer      | runtime protocol loglet log cluster reader documents
             indexer     | runtime protocol loglet log cluster reader documents query index bucket
+            recovery    | runtime protocol loglet log cluster documents bucket archive metadata
             gateway     | runtime protocol loglet log cluster reader documents query host client
             """)
     void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
@@ -120,7 +121,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(
                         packages(
-                                "runtime protocol loglet log cluster archive reader documents query broker objectlog metadata coordinator writer"))
+                                "runtime protocol loglet log cluster archive reader documents query broker objectlog metadata coordinator writer recovery"))
                 .should()
                 .dependOnClassesThat(resideInAnyPackage("java.net..", "java.nio.file..", "io.netty..")
                         .or(belongToAnyOf(

@@ -18,7 +18,7 @@ import java.util.Arrays;
  * metadata that lacks it. Nothing waits for the file, so it may say too little, but never too much.
  *
  * <pre>
- * | crc 4 | version 8 | its era 8 | debt 8 |
+ * | crc 4 | version 8 | its era 8 | debt 8 | archived version 8 |
  * | crc 4 | version 8 | unused 8 |               up to 0.4.0, whose versions are of era 0
  * </pre>
  */
@@ -26,7 +26,7 @@ public final class SeenVersion {
     public static final String FILE = "seen-version";
 
     private static final int OLD_BYTES = Bytes.CRC_BYTES + 2 * Long.BYTES;
-    private static final int BYTES = OLD_BYTES + Long.BYTES;
+    private static final int BYTES = OLD_BYTES + 2 * Long.BYTES;
     private static final Duration GAP = Duration.ofSeconds(1);
     /** A lone member has no other check on its disk. */
     private static final Duration GAP_FOR_LONE_MEMBER = Duration.ofMillis(50);
@@ -67,8 +67,17 @@ public final class SeenVersion {
 
     /** The latest {@linkplain ArchiveState#debt debt} that the node has noted, or 0. */
     public static long readDebt(Disk disk) {
+        return readField(disk, OLD_BYTES);
+    }
+
+    /** The version that the node knows the archive to have reached, or 0. */
+    public static long readArchived(Disk disk) {
+        return readField(disk, OLD_BYTES + Long.BYTES);
+    }
+
+    private static long readField(Disk disk, int offset) {
         byte[] bytes = contents(disk);
-        return Bytes.isIntact(bytes) ? Bytes.getLong(bytes, OLD_BYTES) : 0;
+        return Bytes.isIntact(bytes) ? Bytes.getLong(bytes, offset) : 0;
     }
 
     private static byte[] contents(Disk disk) {
@@ -93,21 +102,23 @@ public final class SeenVersion {
         busy = true;
         latestDebt = Math.max(latestDebt, ArchiveState.debt(metadata.state()));
         long debt = latestDebt;
+        long archived = ArchiveState.of(metadata.state()).archivedVersion();
         boolean isNew = stored.equals(Seen.NOTHING);
         loop.after(
-                worker.run(() -> write(seen, debt, isNew)).thenRun(() -> stored = seen),
+                worker.run(() -> write(seen, debt, archived, isNew)).thenRun(() -> stored = seen),
                 () -> loop.schedule(metadata.members().size() == 1 ? GAP_FOR_LONE_MEMBER : GAP, () -> {
                     busy = false;
                     update();
                 }));
     }
 
-    private Done write(Seen seen, long debt, boolean isNew) throws IOException {
+    private Done write(Seen seen, long debt, long archived, boolean isNew) throws IOException {
         byte[] bytes = ByteBuffer.allocate(BYTES)
                 .putInt(0)
                 .putLong(seen.version())
                 .putLong(seen.era())
                 .putLong(debt)
+                .putLong(archived)
                 .array();
         try (Disk.File file = disk.open(FILE)) {
             file.write(0, ByteBuffer.wrap(Bytes.stamp(bytes)));

@@ -26,7 +26,7 @@ public final class AliasHistory {
     /** The share of a command that the pasts of its names may take. */
     private static final int BYTES_IN_COMMAND = MetadataProtocol.MAX_PATCH_BYTES / 2;
 
-    private static final String VERSION = "aliases-version";
+    static final String VERSION = "aliases-version";
     private static final String FORMER = "former/";
 
     /** Stands for the aliases that were made before they had versions. */

@@ -1,0 +1,93 @@
+package dev.shardlog.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.metadata.MemberDisks;
+import dev.shardlog.recovery.ClusterRecovery;
+import dev.shardlog.recovery.Declarations;
+import dev.shardlog.recovery.NodeReport;
+import dev.shardlog.recovery.NodeReport.Activity;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.SimNode;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The disks of stopped nodes, which an operator can replace, recover from, and start the nodes on. Other nodes are out of reach. */
+final class StoppedCluster {
+    private final SimCluster cluster;
+    private final Map<String, SimDisk> disks = new TreeMap<>();
+
+    StoppedCluster(SimCluster cluster, Collection<String> stopped) {
+        this.cluster = cluster;
+        for (String name : stopped) {
+            cluster.node(name).kill();
+            cluster.node(name).disk().losePower();
+            disks.put(name, cluster.node(name).disk());
+        }
+    }
+
+    /** Stops every node, gives a lone member an old disk, recovers with no loss, and starts them again. */
+    static void goOnFrom(SimCluster cluster, SimDisk old) {
+        StoppedCluster stopped = new StoppedCluster(cluster, cluster.names());
+        stopped.replaceDisk("metadata-1", old);
+        stopped.recover(new Declarations(Set.of(), Set.of(), false));
+        stopped.start();
+    }
+
+    void replaceDisk(String name, SimDisk disk) {
+        disks.put(name, disk);
+        cluster.forgetSeenVersion(name);
+    }
+
+    void wipe(String name) {
+        replaceDisk(name, new SimDisk(cluster.world().random()));
+    }
+
+    SimDisk disk(String name) {
+        return requireNonNull(disks.get(name));
+    }
+
+    ClusterRecovery.Result recover(Declarations declared) {
+        SimNode node = cluster.world().start("recover");
+        try {
+            return cluster.world().await(begin(node, declared));
+        } finally {
+            node.kill();
+        }
+    }
+
+    void recoverUntilKilled(Declarations declared, Duration life) {
+        SimNode node = cluster.world().start("recover");
+        node.detach(begin(node, declared));
+        cluster.world().runFor(life);
+        node.kill();
+    }
+
+    void start() {
+        disks.forEach(cluster::start);
+    }
+
+    private CompletableFuture<ClusterRecovery.Result> begin(SimNode node, Declarations declared) {
+        Map<String, Role> roles = new TreeMap<>();
+        cluster.names().forEach(name -> roles.put(name, cluster.roleOf(name)));
+        Map<String, SimDisk> ofMembers = new TreeMap<>(disks);
+        ofMembers.keySet().retainAll(cluster.names(Role.METADATA));
+        return new ClusterRecovery(
+                        node,
+                        cluster.bucket().view(node),
+                        new MemberDisks(ofMembers),
+                        roles,
+                        (name, joined) -> completedFuture(
+                                disks.containsKey(name)
+                                        ? new NodeReport(Activity.STOPPED, cluster.storedBy(name))
+                                        : new NodeReport(Activity.SILENT, null)),
+                        declared)
+                .run(node.wallMicros());
+    }
+}

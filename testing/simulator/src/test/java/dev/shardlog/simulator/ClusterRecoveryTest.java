@@ -1,0 +1,217 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.archive.Archive;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.log.Gap;
+import dev.shardlog.recovery.Declarations;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What {@code recover} refuses, and what it makes of the disks that are left. */
+final class ClusterRecoveryTest {
+    private static final Declarations NO_LOSS = new Declarations(Set.of(), Set.of(), false);
+    private static final Declarations ANY_LOSS = new Declarations(Set.of(), Set.of(), true);
+
+    private static Scene written(String backend, int indexers) {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, indexers, Duration.ofHours(1)), backend);
+        scene.call(0).await();
+        scene.runMillis(3000);
+        return scene;
+    }
+
+    private static StoppedCluster stopAllBut(Scene scene, String... silent) {
+        return new StoppedCluster(
+                scene.cluster,
+                scene.cluster.names().stream()
+                        .filter(name -> !List.of(silent).contains(name))
+                        .toList());
+    }
+
+    private static StoppedCluster losing(Scene scene, Role... roles) {
+        StoppedCluster stopped = stopAllBut(scene);
+        scene.cluster.names(roles).forEach(stopped::wipe);
+        return stopped;
+    }
+
+    private static void start(Scene scene, StoppedCluster stopped) {
+        stopped.start();
+        scene.clients.reconnect();
+        scene.cluster.awaitGreen();
+    }
+
+    private static void assertRefuses(Scene scene, StoppedCluster stopped, Declarations declared, String... why) {
+        assertThatThrownBy(() -> stopped.recover(declared)).hasMessageContainingAll(why);
+        assertThat(scene.cluster.bucket().keys(Archive.TIMELINES)).isEmpty();
+    }
+
+    @Test
+    void aMajorityThatIsOutOfReachIsNotReplacedEvenIfALossIsAccepted() {
+        Scene scene = written(BROKERS, 0);
+        StoppedCluster stopped = stopAllBut(scene, "metadata-2", "metadata-3");
+        assertRefuses(scene, stopped, ANY_LOSS, "metadata-2, metadata-3 cannot be reached");
+        start(scene, stopped);
+        assertThat(scene.verify()).isEqualTo(1);
+    }
+
+    @Test
+    void twoSilentBrokersHaveToBeStartedOrNamed() {
+        Scene scene = written(BROKERS, 0);
+        StoppedCluster stopped = stopAllBut(scene, "broker-1", "broker-2");
+        assertRefuses(scene, stopped, ANY_LOSS, "broker-1, broker-2 may have acknowledged writes");
+        Declarations named = new Declarations(Set.of("broker-1", "broker-2"), Set.of(), false);
+        assertRefuses(scene, stopped, named, "shard 0: positions 0 and later", "--accept-loss");
+    }
+
+    @Test
+    void aMisspeltNodeIsRefused() {
+        Scene scene = written(BROKERS, 0);
+        assertRefuses(
+                scene, stopAllBut(scene), new Declarations(Set.of("broker1"), Set.of(), true), "no node named broker1");
+    }
+
+    @Test
+    void oneBrokerThatIsNamedAsLostCostsNoWrite() {
+        Scene scene = written(BROKERS, 0);
+        scene.cluster.node("broker-3").kill();
+        StoppedCluster stopped = stopAllBut(scene, "broker-3");
+        assertThat(stopped.recover(new Declarations(Set.of("broker-3"), Set.of(), false))
+                        .losses())
+                .isEmpty();
+        stopped.start();
+        scene.clients.reconnect();
+        assertThat(scene.call(0).await().position()).isEqualTo(1);
+    }
+
+    @Test
+    void aResendAcrossARecoveryGetsItsFirstPosition() {
+        Scene scene = written(BROKERS, 0);
+        SimBucket.Rule stalled =
+                scene.cluster.bucket().refuse(call -> call.key().startsWith(Archive.PREFIX));
+        scene.switchTo(OBJECTS);
+        Scene.Call call = scene.call(0);
+        call.await();
+        scene.cluster.reboot("writer-1");
+        scene.switchTo(BROKERS);
+        ClusterState lost = scene.cluster.state();
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        stalled.lift();
+        assertThat(stopped.recover(NO_LOSS).version()).isLessThan(lost.version());
+        start(scene, stopped);
+        assertThat(call.await().position()).isEqualTo(1);
+        assertThat(scene.open(0).id())
+                .isGreaterThan(lost.shard(0).chain().open().id());
+        assertThat(scene.cluster.state().order().version())
+                .isGreaterThan(lost.order().version());
+        assertThat(scene.verify()).isEqualTo(2);
+    }
+
+    @Test
+    void theUnarchivedSegmentsOfAWriterThatIsNamedAsLostAreKept() {
+        Scene scene = new Scene(1, BROKERS);
+        scene.runMillis(3000);
+        SimBucket.Rule stalled =
+                scene.cluster.bucket().refuse(call -> call.key().startsWith(Archive.PREFIX));
+        scene.switchTo(OBJECTS);
+        scene.call(0).await();
+        String owner = scene.owner(0);
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        stalled.lift();
+        stopped.recover(new Declarations(Set.of(owner), Set.of(), false));
+        start(scene, stopped);
+        assertThat(scene.verify()).isEqualTo(1);
+    }
+
+    @Test
+    void aFallbackThatTheBucketNeverHeardOfLeavesAGap() {
+        Scene scene = written(OBJECTS, 0);
+        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
+        assertThat(scene.call(0).await().position()).isEqualTo(1);
+        StoppedCluster stopped = losing(scene, Role.values());
+        outage.lift();
+        assertRefuses(scene, stopped, NO_LOSS, "if it had just moved to the brokers");
+        stopped.recover(ANY_LOSS);
+        start(scene, stopped);
+        assertThat(scene.call(0).await().position()).isEqualTo(1 + Gap.AFTER_RECOVERY);
+    }
+
+    @Test
+    void aShardThatCannotFindItsWritesWaitsUntilTheirLossIsAccepted() {
+        Scene scene = written(OBJECTS, 0);
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        scene.cluster.bucket().keys("log/").forEach(scene.cluster.bucket()::lose);
+        assertThat(stopped.recover(ANY_LOSS).gap()).isFalse();
+        stopped.start();
+        scene.clients.reconnect();
+        scene.runMillis(20_000);
+        assertThat(scene.shard(0).chain().isRebuilding()).isTrue();
+        stopped = stopAllBut(scene);
+        assertThat(stopped.recover(ANY_LOSS).losses())
+                .singleElement()
+                .asString()
+                .contains("Shards [0]");
+        start(scene, stopped);
+        assertThat(scene.call(0).await().position()).isGreaterThanOrEqualTo(Gap.AFTER_RECOVERY);
+    }
+
+    @Test
+    void nodesExposeABucketThatLacksTheEndOfItsArchive() {
+        Scene scene = written(BROKERS, 0);
+        SimBucket bucket = scene.cluster.bucket();
+        Set<String> older = Set.copyOf(bucket.keys(Archive.PREFIX));
+        scene.switchTo(OBJECTS);
+        scene.runMillis(3000);
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        bucket.keys(Archive.PREFIX).stream().filter(key -> !older.contains(key)).forEach(bucket::lose);
+        assertRefuses(scene, stopped, NO_LOSS, "lacks the end of the metadata's archive");
+        assertThat(stopped.recover(ANY_LOSS).gap()).isTrue();
+    }
+
+    @Test
+    void anIndexThatWasMadeDuringAnOutageOfTheBucketIsNotLostInSilence() {
+        Scene scene = written(BROKERS, 2);
+        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
+        new Http(scene.cluster, "shop").await("PUT /products", "");
+        scene.runMillis(1000);
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        outage.lift();
+        assertRefuses(scene, stopped, NO_LOSS, "while the archive could not be written");
+        assertThat(stopped.recover(ANY_LOSS).gap()).isFalse();
+    }
+
+    @Test
+    void oneMembersDiskMakesUpForSuchAnOutage() {
+        Scene scene = written(BROKERS, 2);
+        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
+        Http shop = new Http(scene.cluster, "shop");
+        shop.await("PUT /products", "");
+        scene.runMillis(1000);
+        StoppedCluster stopped = stopAllBut(scene);
+        List.of("metadata-1", "metadata-3").forEach(stopped::wipe);
+        outage.lift();
+        assertThat(stopped.recover(NO_LOSS).source()).isEqualTo("the disk of metadata-2");
+        start(scene, stopped);
+        assertThat(shop.await("GET /_mapping", "").has("products")).isTrue();
+    }
+
+    @Test
+    void aMemberThatReturnsWithTheOldTimelineGivesWay() {
+        Scene scene = written(BROKERS, 0);
+        SimDisk old = scene.cluster.node("metadata-1").disk();
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        stopped.recover(NO_LOSS);
+        stopped.replaceDisk("metadata-1", old);
+        start(scene, stopped);
+        assertThat(scene.call(0).await().position()).isEqualTo(1);
+        assertThat(scene.verify()).isEqualTo(2);
+    }
+}

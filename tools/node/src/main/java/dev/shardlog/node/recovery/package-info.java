@@ -1,0 +1,2 @@
+/** Gives a {@link dev.shardlog.recovery.ClusterRecovery} real folders, sockets and a bucket. */
+package dev.shardlog.node.recovery;

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.shardlog</groupId>
+    <artifactId>shardlog-parent</artifactId>
+    <version>0.5.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>shardlog-recovery</artifactId>
+  <description>Rebuilds the metadata of a stopped cluster.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-metadata</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-documents</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-archive</artifactId>
+    </dependency>
+  </dependencies>
+</project>

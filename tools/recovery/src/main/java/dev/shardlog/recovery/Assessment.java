@@ -1,0 +1,181 @@
+package dev.shardlog.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Recoveries;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.recovery.NodeReport.Activity;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Whether a cluster may go on from a state, and what it may lose by that.
+ *
+ * @param source where the state was found, in words
+ * @param roles those of every node that is known
+ * @param reports one for each of those
+ * @param archived whether the bucket has the archive as far as this state knows it
+ */
+record Assessment(
+        ClusterState state,
+        String source,
+        NavigableMap<String, Role> roles,
+        Map<String, NodeReport> reports,
+        boolean archived,
+        Declarations declared) {
+
+    /** Throws if the old cluster may still work, if starting a broker could avoid a loss, or if a loss has not been accepted. */
+    void requireSafe() {
+        refuse(
+                declared.givenUp().stream()
+                        .filter(name ->
+                                !roles.containsKey(name) && !state.members().containsKey(name))
+                        .toList(),
+                "the cluster has no node named %s");
+        requireStopped();
+        refuse(
+                missingBrokers().stream()
+                        .filter(name -> reportOf(name).disk() == null && !declared.givesUp(name) && !wasLost(name))
+                        .toList(),
+                "%s may have acknowledged writes that no other broker has. Start them, or name them with --lost");
+        if (!losses().isEmpty() && !declared.acceptsLoss()) {
+            throw Failure.conflict("acknowledged writes may be missing.\n" + String.join("\n", losses())
+                    + "\nBring those disks back if you can. To go on without them, repeat this with --accept-loss");
+        }
+    }
+
+    /** The bundled stores are the bucket, so they run. */
+    private void requireStopped() {
+        refuse(
+                nodes(name -> roles.get(name) != Role.OBJECT_STORE
+                        && (reportOf(name).activity() == Activity.RUNNING
+                                || (reportOf(name).activity() == Activity.LISTENING && !declared.givesUp(name)))),
+                "the old cluster is still running: stop %s first");
+        List<String> members = state.settings().expected(Role.METADATA);
+        List<String> silent = members.stream()
+                .filter(name -> reportOf(name).activity() == Activity.SILENT && !declared.givesUp(name))
+                .toList();
+        if (2 * silent.size() >= members.size()) {
+            refuse(
+                    silent,
+                    "the old cluster may still be running, since %s cannot be reached. Name them with --lost if they"
+                            + " are certainly off. Otherwise revoke the old keys to the bucket, and name them with --cut-off");
+        }
+    }
+
+    /** The shards that may have given positions which no survivor knows of. */
+    Set<Integer> shardsNeedingGap() {
+        boolean all =
+                !archived || !declared.cutOff().isEmpty() || !missingBrokers().isEmpty();
+        return Set.copyOf(all ? state.shardNumbers() : givenUpShards());
+    }
+
+    /** Those that the cluster could not rebuild after an earlier recovery, if the operator now accepts their loss. */
+    private List<Integer> givenUpShards() {
+        boolean hasRun = Recoveries.of(state).jumps().stream().noneMatch(jump -> jump.to() == state.version());
+        return state.shards().stream()
+                .filter(shard ->
+                        declared.acceptsLoss() && hasRun && shard.chain().isRebuilding())
+                .map(Shard::number)
+                .toList();
+    }
+
+    /** What was acknowledged and may be missing, as lines for the operator. Empty if nothing is. */
+    List<String> losses() {
+        List<String> lines = new ArrayList<>();
+        List<String> missing = missingBrokers();
+        if (!missing.isEmpty()) {
+            lines.add("The disks of " + String.join(", ", missing)
+                    + " are missing. So are the writes that only they had:");
+            state.shards().forEach(shard -> {
+                List<String> ranges = rangesOnlyOn(missing, shard);
+                if (!ranges.isEmpty()) {
+                    lines.add("  shard " + shard.number() + ": positions " + String.join(", ", ranges));
+                }
+            });
+            lines.add("  any shard: its last writes, if it had just moved to the brokers");
+        }
+        if (!declared.cutOff().isEmpty()) {
+            lines.add("Writes that the nodes which are cut off have acknowledged, or will, may be missing.");
+        }
+        if (!givenUpShards().isEmpty()) {
+            lines.add("Shards " + givenUpShards() + " go on without whatever their rebuild has been waiting for.");
+        }
+        if (!archived) {
+            lines.add("The bucket lacks the end of the metadata's archive, so any write, index, field, alias or token"
+                    + " from after version " + state.version() + " may be missing.");
+        }
+        List<String> ahead = nodes(name -> {
+            NodeReport.Stored disk = reportOf(name).disk();
+            return disk != null && disk.needed() > state.version();
+        });
+        if (!ahead.isEmpty()) {
+            lines.add("Indexes, fields, aliases or tokens changed after version " + state.version()
+                    + " while the archive could not be written, as " + ahead.getFirst()
+                    + " has noted. Those changes are missing, and writes that relied on them may get other outcomes.");
+        }
+        return lines;
+    }
+
+    /** Empty unless more than one is missing, since an acknowledged write is on two. */
+    private List<String> missingBrokers() {
+        List<String> missing = nodes(name -> roles.get(name) == Role.BROKER && !hasDisk(name));
+        return missing.size() > 1 ? missing : List.of();
+    }
+
+    private boolean hasDisk(String name) {
+        NodeReport.Stored disk = reportOf(name).disk();
+        return disk != null && disk.used() && !declared.givesUp(name);
+    }
+
+    private boolean wasLost(String name) {
+        Member member = state.members().get(name);
+        return member != null && member.liveness() == Liveness.LOST;
+    }
+
+    /** Those of segments with two holders among the missing, since the third may lack any part. */
+    private static List<String> rangesOnlyOn(List<String> missing, Shard shard) {
+        List<String> ranges = new ArrayList<>();
+        long from = -1;
+        for (Segment segment : shard.chain().segments()) {
+            boolean exposed =
+                    missing.stream().filter(segment.placement()::names).count() > 1;
+            if (exposed && from < 0) {
+                from = segment.start();
+            } else if (!exposed && from >= 0) {
+                if (segment.start() > from) {
+                    ranges.add(from + " to " + (segment.start() - 1));
+                }
+                from = -1;
+            }
+        }
+        if (from >= 0) {
+            ranges.add(from + " and later");
+        }
+        return ranges;
+    }
+
+    private NodeReport reportOf(String name) {
+        return requireNonNull(reports.get(name));
+    }
+
+    private List<String> nodes(Predicate<String> wanted) {
+        return roles.keySet().stream().filter(wanted).toList();
+    }
+
+    private static void refuse(List<String> culprits, String why) {
+        if (!culprits.isEmpty()) {
+            throw Failure.conflict(why.replace("%s", String.join(", ", culprits)));
+        }
+    }
+}

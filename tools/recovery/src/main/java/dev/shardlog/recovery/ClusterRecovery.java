@@ -1,0 +1,182 @@
+package dev.shardlog.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.archive.Archive;
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Eras;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.TimelineJump;
+import dev.shardlog.documents.mapping.RecoveredNames;
+import dev.shardlog.metadata.MemberDisks;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of {@code recover}.
+ *
+ * <ol>
+ *   <li>It looks at all that is left, and may refuse. Nothing has changed then.
+ *   <li>It claims the next timeline, which ends the old one's archive.
+ *   <li>It looks again, since that archive may have grown until the claim.
+ *   <li>It stores the new timeline's first state in the archive, and then on the members' disks.
+ * </ol>
+ *
+ * A run that follows a crash needs to know nothing of it: it takes the newest state, which may be that run's, into another timeline.
+ */
+public final class ClusterRecovery {
+    /** Finds out what is left of a node. */
+    public interface Inspection {
+        /** @param joined its last run, if the metadata knows one */
+        CompletableFuture<NodeReport> of(String name, @Nullable Member joined);
+    }
+
+    /**
+     * @param version the one that was found
+     * @param source where, in words
+     * @param gap whether some shard will skip positions, perhaps for a loss that an earlier run accepted
+     * @param losses what may be missing, as lines for the operator
+     */
+    public record Result(long version, String source, int timeline, boolean gap, List<String> losses) {}
+
+    private final Loop loop;
+    private final Worker worker;
+    private final Archive archive;
+    private final MemberDisks disks;
+    private final Map<String, Role> configured;
+    private final Inspection inspection;
+    private final Declarations declared;
+    private final Map<String, NodeReport> reports = new TreeMap<>();
+
+    /** @param configured the nodes whose configurations are at hand, which include the members of {@code disks} */
+    public ClusterRecovery(
+            Loop loop,
+            Bucket bucket,
+            MemberDisks disks,
+            Map<String, Role> configured,
+            Inspection inspection,
+            Declarations declared) {
+        this.loop = loop;
+        this.worker = loop.worker("member-disks");
+        this.archive = new Archive(loop, bucket);
+        this.disks = disks;
+        this.configured = configured;
+        this.inspection = inspection;
+        this.declared = declared;
+    }
+
+    /** @param nowMicros the date for the cluster's history */
+    public CompletableFuture<Result> run(long nowMicros) {
+        return assess().thenCompose(first -> archive.latestTimeline().thenCompose(latest -> {
+            int timeline = Math.max(latest, latestSeenTimeline(first.state())) + 1;
+            TimelineJump.requireRoomFor(timeline);
+            return claimFrom(latest + 1, timeline)
+                    .thenCompose(claimed -> assess())
+                    .thenCompose(last -> begin(timeline, last, nowMicros));
+        }));
+    }
+
+    /** Readers stop at the first timeline that has no claim, so none is left out. */
+    private CompletableFuture<Done> claimFrom(int first, int last) {
+        return first > last ? Done.now() : archive.claim(first).thenCompose(done -> claimFrom(first + 1, last));
+    }
+
+    /** The bucket may be an old copy, which lacks the claims of earlier recoveries. */
+    private int latestSeenTimeline(ClusterState found) {
+        return TimelineJump.timelineOf(
+                seenByNodes().stream().mapToLong(Seen::version).reduce(found.version(), Math::max));
+    }
+
+    private CompletableFuture<Assessment> assess() {
+        return archive.read()
+                .thenCompose(archived -> gather(archived.orElse(null)))
+                .thenApply(assessment -> {
+                    assessment.requireSafe();
+                    return assessment;
+                });
+    }
+
+    /** A state names nodes, and what those have seen may prove a later state committed, which may name more. */
+    private CompletableFuture<Assessment> gather(Archive.@Nullable Reading archived) {
+        Set<Seen> seen = seenByNodes();
+        return worker.run(() -> disks.read(state -> seen.contains(Eras.seen(state))))
+                .thenCompose(onDisks -> {
+                    Sources sources = new Sources(archived == null ? null : archived.state(), onDisks);
+                    Sources.Source best = sources.best();
+                    NavigableMap<String, Role> roles = rolesIn(best.state());
+                    List<CompletableFuture<Void>> inspected = roles.keySet().stream()
+                            .filter(name -> !reports.containsKey(name))
+                            .map(name -> inspection
+                                    .of(name, best.state().members().get(name))
+                                    .thenAccept(report -> reports.put(name, report)))
+                            .toList();
+                    return inspected.isEmpty()
+                            ? completedFuture(new Assessment(
+                                    best.state(),
+                                    best.name(),
+                                    roles,
+                                    reports,
+                                    archived != null && archived.whole() && sources.archiveReaches(reports.values()),
+                                    declared))
+                            : Futures.all(inspected).thenCompose(done -> gather(archived));
+                });
+    }
+
+    private NavigableMap<String, Role> rolesIn(ClusterState state) {
+        NavigableMap<String, Role> roles = new TreeMap<>(configured);
+        roles.putAll(state.settings().expected());
+        state.members().values().forEach(member -> roles.put(member.name(), member.role()));
+        roles.keySet().removeIf(state::hasLeft);
+        return roles;
+    }
+
+    private Set<Seen> seenByNodes() {
+        return reports.values().stream()
+                .map(NodeReport::disk)
+                .filter(Objects::nonNull)
+                .map(NodeReport.Stored::seen)
+                .collect(Collectors.toSet());
+    }
+
+    private CompletableFuture<Result> begin(int timeline, Assessment assessment, long nowMicros) {
+        ClusterState found = assessment.state();
+        TimelineJump jump = new TimelineJump(
+                found,
+                timeline,
+                loop.random().nextLong(),
+                assessment.shardsNeedingGap(),
+                configured,
+                declared.givenUp());
+        String event = "recovered version " + found.version() + " from " + assessment.source()
+                + (assessment.losses().isEmpty() ? "" : ", and accepted a loss");
+        Command names = RecoveredNames.command(
+                jump, new ProducerId(nowMicros, loop.random().nextLong()));
+        ClusterState first = jump.firstState(new Command.Signed("recover", nowMicros, new Command.Noted(event, names)));
+        boolean gap = first.shards().stream()
+                .anyMatch(
+                        shard -> Objects.requireNonNull(shard.chain().rebuild()).acceptsLoss());
+        return archive.putImage(first)
+                .thenCompose(stored -> worker.run(() -> {
+                    disks.write(first, jump.firstTerm());
+                    return Done.DONE;
+                }))
+                .thenApply(written ->
+                        new Result(found.version(), assessment.source(), timeline, gap, assessment.losses()));
+    }
+}
