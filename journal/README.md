@@ -11,6 +11,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [A lead-in before the cut](lead-in.md) | Throwaway copies of live writes warm the target, so the first switch is as quiet as the second |
 | [What a takeover costs](takeover.md) | A refused port is a verdict, and one call seals and finds the tail |
 | [Paying for a held seal once](announced-segments.md) | A takeover announces its first segment, so that the seal and the link overlap |
+| [Rebuilding a chain](rebuilding-chains.md) | Segments name their origin and are joined by epochs, and a gap stands for what is unknown |
 | [Ownership follows progress](ownership-follows-progress.md) | The metadata leader moves shards off a writer that cannot write |
 | [Draining a backlog](backlog.md) | The client sends the oldest writes first, in large entries, and does not resend what only queued |
 | [Falling back](fallback.md) | Each writer judges a silent backend for itself, and nothing is stored |

@@ -16,4 +16,6 @@ The other roles act on being lost or on an epoch, which do not change back.
 
 **Cost.** One number in the row, which reads as 0 from old data.
 
-**Left.** A third broker that only the writer could not reach, for under 3 s, looks like one that missed nothing. If every witness is gone too, `declare-lost` gives that write up, and says so.
+**The rest.** A third broker that only the writer could not reach, for under 3 s, looks like one that missed nothing. With every witness gone too, that write's position was still given again. We had called this unfixable, since nothing tells the two cases apart.
+But only the write has to be lost. A takeover with two lost holders now always skips 2<sup>32</sup> positions (`thePositionOfAWriteWithNoWitnessLeftIsNotGivenAgain`), and replicas that had applied the write are rebuilt (`GapCrossingTest`).
+It does not use its announced segment then, because an adopter takes that segment's start for the end of the one before.

@@ -15,7 +15,7 @@
 /* Given with -D: POSITIONS; OWNERS, of which the first WRITERS write and each start up to CUTS more segments; the
  * backend of the FIRST segment and of all LATER ones; ANNOUNCE, if takeovers may announce their first segments, which
  * needs the CONTRACT backend; WINDOWS, if shared objects give way to windows; WITHDRAW, if links may be refused for good;
- * and any WITHOUT_ switch, which removes a guard. */
+ * REBUILD, if the metadata may be lost; and any WITHOUT_ switch, which removes a guard. */
 
 #define PER_OWNER (CUTS + 1)
 #define SEGMENTS (OWNERS * PER_OWNER)
@@ -58,6 +58,9 @@ hidden byte p, q, holder, mark;
 #include "contract.pml"
 #include "brokers.pml"
 #include "objects.pml"
+#ifdef REBUILD
+#include "rebuild.pml"
+#endif
 
 inline open(s, previous, from, to) {
     opened[s] = 1;
@@ -320,5 +323,8 @@ init {
         }
         if :: FIRST == BROKERS || LATER == BROKERS -> run Broker(0); run Broker(1); run Broker(2); :: else fi;
         run Promises();
+#ifdef REBUILD
+        run Rebuild();
+#endif
     }
 }

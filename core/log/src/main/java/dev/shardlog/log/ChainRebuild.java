@@ -109,7 +109,7 @@ final class ChainRebuild {
                 new ArrayList<>(chain.segments().stream().map(this::asStoredNow).toList());
         if (open != null) {
             Origin.Epoch epoch = new Origin.Epoch(open.start(), 0, open.start());
-            Origin origin = new Origin(open.id(), open.openingLength(), open.start(), epoch, List.of());
+            Origin origin = new Origin(open.id(), 0, open.openingLength(), open.start(), epoch, List.of());
             recent.put(open.id(), new FoundSegment(segments.getLast(), origin, 0));
         }
         List<Segment> joined = EpochJoin.of(List.copyOf(recent.values()));

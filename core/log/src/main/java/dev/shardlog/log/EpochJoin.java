@@ -46,7 +46,8 @@ final class EpochJoin {
         int writing = writingBelow(Integer.MAX_VALUE).orElse(newest);
         List<Segment> written = downFrom(writing);
         Origin.Epoch last = beginning(newest);
-        boolean knowsMore = last.start() >= written.getLast().reach()
+        boolean knowsMore = written.isEmpty()
+                || last.start() >= written.getLast().reach()
                 || (last.prior() != Origin.Epoch.UNKNOWN && last.prior() > writing);
         return knowsMore ? downFrom(newest) : written;
     }
@@ -91,7 +92,7 @@ final class EpochJoin {
                 segmentsOf(epoch).stream().filter(each -> each.start() < end).toList();
         long certain = end != Long.MAX_VALUE
                 ? end
-                : own.stream().mapToLong(each -> each.origin().durable()).max().orElseThrow();
+                : own.stream().mapToLong(each -> durableBefore(each, own)).max().orElseThrow();
         List<Segment> parts = new ArrayList<>();
         long reach = beginning(epoch).start();
         int unused = 0;
@@ -116,6 +117,15 @@ final class EpochJoin {
             }
             reach = resumed.get();
         }
+    }
+
+    /** A roll's old segment had its checkpoint. If that is gone, cleanup has taken it, so the roll had ended. */
+    private static long durableBefore(FoundSegment found, List<FoundSegment> own) {
+        Origin origin = found.origin();
+        return origin.durable() < found.start()
+                        && own.stream().anyMatch(each -> each.segment().id().number() == origin.follows())
+                ? origin.durable()
+                : found.start();
     }
 
     private static void append(List<Segment> parts, Segment next) {

@@ -90,10 +90,15 @@ final class OpeningReader {
     /** Such a segment's epoch is taken to begin with the first of it that is left. */
     private Origin inferred(SegmentId id, int blocks, long start) {
         if (found.isEmpty() || found.getLast().segment().storedAs().epoch() != id.epoch()) {
-            return new Origin(id, blocks, start, new Origin.Epoch(start, Origin.Epoch.UNKNOWN, start), List.of());
+            return new Origin(id, 0, blocks, start, new Origin.Epoch(start, Origin.Epoch.UNKNOWN, start), List.of());
         }
         FoundSegment before = found.getLast();
         return new Origin(
-                id, blocks, Math.min(start, before.start()), before.origin().epoch(), List.of());
+                id,
+                before.segment().id().number(),
+                blocks,
+                Math.min(start, before.start()),
+                before.origin().epoch(),
+                List.of());
     }
 }

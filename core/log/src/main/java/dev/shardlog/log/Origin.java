@@ -18,16 +18,17 @@ import org.jspecify.annotations.Nullable;
  * segment's opening batches, from release 0.5.0 on.
  *
  * <pre>
- * | 1 | epoch:4 | number:4 | blocks:4 | durable:8 | epoch start:8 | prior epoch:4 | prior end:8 | places:1 | place...
+ * | 1 | epoch:4 | number:4 | follows:4 | blocks:4 | durable:8 | epoch start:8 | prior epoch:4 | prior end:8 | places:1 | place...
  * place: | backend | servers:1 | server...          each name is a length of 2 bytes, and its characters
  * </pre>
  *
  * @param id the segment's own, since a drain's copy is stored under another
+ * @param follows the number of the segment before it, which matters only for a roll
  * @param blocks how many the opening checkpoint has
  * @param durable the positions below this one were durable when the segment was opened. A roll starts beyond it
  * @param places its own, and that of the segment before it, without incarnations
  */
-record Origin(SegmentId id, int blocks, long durable, Epoch epoch, List<Destination> places) {
+record Origin(SegmentId id, int follows, int blocks, long durable, Epoch epoch, List<Destination> places) {
     private static final byte TAG = 1;
 
     /**
@@ -57,7 +58,13 @@ record Origin(SegmentId id, int blocks, long durable, Epoch epoch, List<Destinat
                 .map(Destination::of)
                 .distinct()
                 .toList();
-        return new Origin(segment.id(), segment.openingLength(), durable, epoch, places);
+        return new Origin(
+                segment.id(),
+                before == null ? 0 : before.id().number(),
+                segment.openingLength(),
+                durable,
+                epoch,
+                places);
     }
 
     byte[] encode() {
@@ -66,6 +73,7 @@ record Origin(SegmentId id, int blocks, long durable, Epoch epoch, List<Destinat
             out.writeByte(TAG);
             out.writeInt(id.epoch());
             out.writeInt(id.number());
+            out.writeInt(follows);
             out.writeInt(blocks);
             out.writeLong(durable);
             out.writeLong(epoch.start());
@@ -92,6 +100,7 @@ record Origin(SegmentId id, int blocks, long durable, Epoch epoch, List<Destinat
                 return null;
             }
             SegmentId id = new SegmentId(shard, in.readInt(), in.readInt());
+            int follows = in.readInt();
             int blocks = in.readInt();
             long durable = in.readLong();
             Epoch epoch = new Epoch(in.readLong(), in.readInt(), in.readLong());
@@ -104,13 +113,13 @@ record Origin(SegmentId id, int blocks, long durable, Epoch epoch, List<Destinat
                 }
                 places.add(new Destination(backend, new Placement(holders)));
             }
-            return new Origin(id, blocks, durable, epoch, places);
+            return new Origin(id, follows, blocks, durable, epoch, places);
         } catch (IOException cutShort) {
             throw new UncheckedIOException(cutShort);
         }
     }
 
     Origin durableUntil(long position) {
-        return new Origin(id, blocks, position, epoch, places);
+        return new Origin(id, follows, blocks, position, epoch, places);
     }
 }

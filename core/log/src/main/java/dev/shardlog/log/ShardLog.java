@@ -228,7 +228,8 @@ public final class ShardLog {
 
     /**
      * Starts a new segment in the same place, after what is pending now. Unlike a cut, it makes no write start its wait
-     * again, but the link is proposed only when the old segment has made all of those durable.
+     * again, but the link is proposed only when the old segment has made all of those durable. A rebuild relies on the old
+     * segment's checkpoint being durable already.
      */
     public void roll() {
         require(state instanceof LogState.Open, "one link at a time");

@@ -212,6 +212,7 @@ final class SegmentPolicy {
             owned.lead(null);
             if (!log.isBridging()
                     && !log.current().isBroken()
+                    && log.unconfirmedOpening() == null
                     && (log.current().lacksCopy()
                             || isDueToRoll(log, log.lag())
                             || (log.spareIds() >= MOST_SPARE_IDS && isTrusted(present)))
