@@ -2,11 +2,14 @@ package dev.shardlog.query;
 
 import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.model.Key;
 import dev.shardlog.query.plan.Search;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 
 /** Merges the hits that indexers found. */
 final class Ranking {
@@ -31,9 +34,12 @@ final class Ranking {
             }
         }
         List<Ranked> best = new ArrayList<>();
+        Set<Key> groups = search.page().collapse() == null ? null : new HashSet<>();
         while (best.size() < search.page().top() && !heads.isEmpty()) {
             Ranked next = heads.remove();
-            best.add(next);
+            if (groups == null || groups.add(next.hit().sort().getLast())) {
+                best.add(next);
+            }
             if (next.place() + 1 < next.part().best().size()) {
                 heads.add(new Ranked(next.part(), next.place() + 1));
             }

@@ -53,22 +53,35 @@ final class Rounds {
 
         this.search = search;
 
-        int top = Math.min(
-                search.page().top(), Ranking.share(search.page().top(), groups.size(), DEVIATIONS_OF_HITS) + 1);
-        boolean spares = SourceFilter.ALL.equals(search.fetch().source())
+        // The groups of a collapse span partitions, so one partition may have a hit of each.
+        int top = search.page().collapse() != null
+                ? search.page().top()
+                : Math.min(
+                        search.page().top(), Ranking.share(search.page().top(), groups.size(), DEVIATIONS_OF_HITS) + 1);
+        // Details come from the view that found the hit, so its source comes with them.
+        boolean spares = !search.hasDetails()
+                && SourceFilter.ALL.equals(search.fetch().source())
                 && search.page().top() <= MOST_HITS_TO_SPARE_SOURCES;
-        this.late = search.fetch().from() > 0
+        this.late = !search.hasDetails()
+                && search.fetch().from() > 0
                 && search.page().top() > MOST_HITS_TO_SPARE_SOURCES
                 && search.fetch().source() != null;
         this.brief = search.withTop(
                 top,
                 late ? Math.max(0, Ranking.share(search.fetch().from(), groups.size(), -DEVIATIONS_OF_HITS)) : 0,
                 spares ? Ranking.share(search.page().top(), groups.size(), DEVIATIONS_OF_SOURCES) : top);
-        IndexerMessages.Asker asker = new IndexerMessages.Asker(
-                caller.parameters().token(), caller.requestBytes(), answerBytes(caller, groups.size()));
+        IndexerMessages.Asker asker = askerOf(caller, groups.size());
         this.groups = groups.stream()
                 .map(group -> new GroupSearch(state, selector, group, asker, caller.memory()))
                 .toList();
+    }
+
+    static IndexerMessages.Asker askerOf(Scatter.Caller caller, int groups) {
+        return new IndexerMessages.Asker(
+                caller.parameters().token(),
+                caller.requestBytes(),
+                answerBytes(caller, groups),
+                caller.pin() == null ? null : caller.pin().lease());
     }
 
     /** Takes a round to learn the statistics, if the search needs them and no one indexer has them all. */

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Admits searches, and chooses one replica of every partition for each. */
 final class Scatter {
@@ -27,8 +28,13 @@ final class Scatter {
      * Whom a search is for.
      *
      * @param memory counts each answer as it arrives
+     * @param pin null to search the newest views
      */
-    record Caller(SearchParameters parameters, SearchMemory.Reservation memory, long requestBytes) {}
+    record Caller(
+            SearchParameters parameters,
+            SearchMemory.Reservation memory,
+            long requestBytes,
+            PinClient.@Nullable Pin pin) {}
 
     private static final int MOST_TOKENS = 1024;
     private static final int MOST_CACHED_GROUPS = 64;
@@ -66,6 +72,9 @@ final class Scatter {
 
     CompletableFuture<List<IndexerMessages.Part>> search(ClusterState state, Search search, Caller caller) {
         ReplicaSelector selector = selectorOf(caller.parameters().token());
+        if (caller.pin() != null) {
+            return new Rounds(state, selector, caller.pin().groups(), search, caller).run();
+        }
         String preference = caller.parameters().preference();
         List<Group> chosen = new ArrayList<>();
         for (Group group :
@@ -86,7 +95,7 @@ final class Scatter {
                         && one.layout().partitions().equals(other.layout().partitions()));
     }
 
-    private ReplicaSelector selectorOf(String token) {
+    ReplicaSelector selectorOf(String token) {
         if (selectors.size() > MOST_TOKENS) {
             selectors.clear();
         }

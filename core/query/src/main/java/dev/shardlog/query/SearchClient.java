@@ -33,6 +33,8 @@ public final class SearchClient {
     private final ReplicaSelector indexers;
     private final Scatter scatter;
     private final Searching searching;
+    private final Scrolling scrolling;
+    private final PointsInTime pointsInTime;
     private final DocumentClient documents;
 
     /** For a client that is in no zone. */
@@ -59,6 +61,9 @@ public final class SearchClient {
         this.indexers = new ReplicaSelector(access, network);
         this.scatter = new Scatter(access, network);
         this.searching = new Searching(access, scatter, memory);
+        PinClient pins = new PinClient(access, scatter, indexers);
+        this.scrolling = new Scrolling(loop, pins, searching);
+        this.pointsInTime = new PointsInTime(pins, searching);
         this.documents = new DocumentClient(access, network, memory);
     }
 
@@ -98,6 +103,14 @@ public final class SearchClient {
     /** {@code _search} and {@code _count}. */
     public Searching searching() {
         return searching;
+    }
+
+    public Scrolling scrolling() {
+        return scrolling;
+    }
+
+    public PointsInTime pointsInTime() {
+        return pointsInTime;
     }
 
     /** Has every replica of a shard hash its documents at one position, at or past the shard's present tail. */

@@ -1,11 +1,16 @@
 package dev.shardlog.query;
 
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Values;
+import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -19,11 +24,37 @@ import tools.jackson.databind.node.ObjectNode;
 public record SearchParameters(Map<String, String> values, String token) {
     public static final SearchParameters NONE = new SearchParameters(Map.of(), "");
 
-    public static final List<String> FOR_COUNT = List.of("preference");
-    public static final List<String> FOR_SEARCH = List.of(
-            "preference",
+    /** How a list of indexes is resolved, and where it is searched. No index here is closed, hidden or throttled. */
+    public static final List<String> FOR_INDEXES =
+            List.of("preference", "ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
+
+    /** Those after the first three tune how OpenSearch works, and change no answer. */
+    public static final List<String> FOR_ANY_SEARCH = joined(
+            FOR_INDEXES,
             "search_type",
             "typed_keys",
+            "rest_total_hits_as_int",
+            "allow_partial_search_results",
+            "batched_reduce_size",
+            "ccs_minimize_roundtrips",
+            "max_concurrent_searches",
+            "max_concurrent_shard_requests",
+            "pre_filter_shard_size",
+            "request_cache");
+
+    /** These make a {@code query_string}. */
+    private static final String[] OF_QUERY = {"q", "df", "default_operator", "analyzer", "analyze_wildcard", "lenient"};
+
+    public static final List<String> FOR_COUNT = joined(FOR_INDEXES, OF_QUERY);
+    public static final List<String> FOR_SEARCH = joined(
+            joined(FOR_ANY_SEARCH, OF_QUERY),
+            "explain",
+            "stored_fields",
+            "docvalue_fields",
+            "scroll",
+            "timeout",
+            "stats",
+            "terminate_after",
             "from",
             "size",
             "sort",
@@ -45,10 +76,54 @@ public record SearchParameters(Map<String, String> values, String token) {
             throw Failure.invalid(
                     "[preference] [" + values.get("preference") + "] is not supported; use a string of your own");
         }
+        String wildcards = values.get("expand_wildcards");
+        if (wildcards != null && !wildcards.matches("(closed,|hidden,)*+(open|all)(,open|,all|,closed|,hidden)*+")) {
+            throw Failure.invalid("[expand_wildcards] [" + wildcards + "] is not supported; every index is open");
+        }
     }
 
     public SearchParameters(Map<String, String> values) {
         this(values, "");
+    }
+
+    private static List<String> joined(List<String> some, String... more) {
+        return Stream.concat(some.stream(), Stream.of(more)).toList();
+    }
+
+    /** The indexes that a list of names, aliases and patterns stands for. */
+    CompletableFuture<List<Mapping>> resolve(Access access, ClusterState state, String names) {
+        CompletableFuture<List<Mapping>> found = !flag("ignore_unavailable")
+                ? access.names.resolveAll(state, names)
+                : access.names
+                        .run(state, names, () -> Names.indexes(state, names))
+                        .thenApply(all -> access.mappings.requireAll(
+                                state,
+                                all.stream()
+                                        .filter(name -> Names.isIndex(state, name))
+                                        .toList()));
+        return !"false".equals(values.get("allow_no_indices"))
+                ? found
+                : found.thenApply(indexes -> {
+                    if (indexes.isEmpty()) {
+                        throw Names.noSuchIndex(names);
+                    }
+                    return indexes;
+                });
+    }
+
+    /** Without those that stand for members of the body. */
+    SearchParameters forReply() {
+        return only(FOR_ANY_SEARCH);
+    }
+
+    SearchParameters only(List<String> names) {
+        Map<String, String> kept = new TreeMap<>(values);
+        kept.keySet().retainAll(names);
+        return new SearchParameters(kept, token);
+    }
+
+    boolean totalAsNumber() {
+        return flag("rest_total_hits_as_int");
     }
 
     String preference() {
@@ -65,13 +140,16 @@ public record SearchParameters(Map<String, String> values, String token) {
     }
 
     /** Writes the parameters into the body. */
-    JsonNode over(JsonNode body) {
+    ObjectNode over(JsonNode body) {
         Json.members("search", body);
         ObjectNode json = (ObjectNode) body;
         new TreeMap<>(values).forEach((name, text) -> {
             switch (name) {
-                case "from", "size" -> json.put(name, text);
-                case "track_scores", "version", "seq_no_primary_term" -> json.put(name, flag(name));
+                case "from", "size", "timeout", "terminate_after" -> json.put(name, text);
+                case "q" -> putQuery(json.putObject("query").putObject("query_string"));
+                case "stored_fields", "docvalue_fields" ->
+                    Stream.of(text.split(",", -1)).forEach(json.putArray(name)::add);
+                case "explain", "track_scores", "version", "seq_no_primary_term" -> json.put(name, flag(name));
                 case "track_total_hits", "_source" -> {
                     if (text.matches("true|false|")) {
                         json.put(name, flag(name));
@@ -91,6 +169,13 @@ public record SearchParameters(Map<String, String> values, String token) {
             }
         });
         return json;
+    }
+
+    private void putQuery(ObjectNode options) {
+        Stream.of(OF_QUERY)
+                .filter(values::containsKey)
+                .forEach(name -> options.put(
+                        name.equals("q") ? "query" : name.equals("df") ? "default_field" : name, values.get(name)));
     }
 
     private static void putPatterns(ObjectNode json, String kind, String list) {

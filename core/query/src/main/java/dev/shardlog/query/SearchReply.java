@@ -27,14 +27,20 @@ record SearchReply(JsonReply reply, boolean improvable) {
     static SearchReply of(
             SearchRequest request, List<IndexerMessages.Part> parts, Scatter.Caller caller, ObjectNode json) {
         Search search = request.search();
-        HitWriter hits = new HitWriter(request.names(), caller.memory());
-        json.set("hits", hits(search, parts, hits));
-        AggregationMerger merger = new AggregationMerger(caller.parameters().typedKeys(), caller.memory());
+        HitWriter hits = new HitWriter(caller.memory());
+        List<Ranking.Ranked> best = Ranking.best(search, parts);
+        ObjectNode found = hits(request, parts, best, hits);
+        json.set("hits", found);
+        AggregationMerger merger = new AggregationMerger(caller.parameters().typedKeys(), hits, caller.memory());
         if (!search.aggregations().isEmpty() && !search.scopes().isEmpty()) {
             merger.write(
                     json.putObject("aggregations"),
                     search.aggregations(),
                     parts.stream().map(IndexerMessages.Part::aggregations).toList());
+        }
+        request.finish().accept(json, best);
+        if (caller.parameters().totalAsNumber()) {
+            found.put("total", found.at("/total/value").asLong(-1));
         }
         return new SearchReply(new JsonReply(200, hits.write(json)), merger.isImprovable());
     }
@@ -43,7 +49,9 @@ record SearchReply(JsonReply reply, boolean improvable) {
         return parts.stream().mapToLong(IndexerMessages.Part::total).sum();
     }
 
-    private static ObjectNode hits(Search search, List<IndexerMessages.Part> parts, HitWriter writer) {
+    private static ObjectNode hits(
+            SearchRequest request, List<IndexerMessages.Part> parts, List<Ranking.Ranked> best, HitWriter writer) {
+        Search search = request.search();
         Paging page = search.page();
         ObjectNode hits = Json.object();
         if (page.withTotal()) {
@@ -52,7 +60,6 @@ record SearchReply(JsonReply reply, boolean improvable) {
                     .put("value", Math.min(total(parts), page.countUpTo()))
                     .put("relation", exact ? "eq" : "gte");
         }
-        List<Ranking.Ranked> best = Ranking.best(search, parts);
         boolean knowsBest =
                 page.isBestFirst() ? !best.isEmpty() : page.trackScores() && page.top() > 0 && total(parts) > 0;
         hits.put(
@@ -63,7 +70,8 @@ record SearchReply(JsonReply reply, boolean improvable) {
         ArrayNode list = hits.putArray("hits");
         best.stream()
                 .skip(page.from())
-                .forEach(ranked -> writer.add(list, ranked.part().scope(), ranked.hit(), page, search.fetch()));
+                .forEach(ranked -> writer.add(
+                        list, request.names().get(ranked.part().scope()), ranked.hit(), page, search.fetch()));
         return hits;
     }
 
@@ -75,7 +83,9 @@ record SearchReply(JsonReply reply, boolean improvable) {
                         parts.stream().map(IndexerMessages.Part::aggregations).toList());
         for (IndexerMessages.Part part : parts) {
             for (SearchHit hit : part.best()) {
-                work += BYTES_PER_HIT + hit.document().source().length / 16;
+                work += BYTES_PER_HIT
+                        + hit.document().source().length / 16
+                        + (hit.details() == null ? 0 : hit.details().length());
             }
         }
         return work;

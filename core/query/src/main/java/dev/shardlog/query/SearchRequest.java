@@ -2,65 +2,103 @@ package dev.shardlog.query;
 
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.AggregationParser;
 import dev.shardlog.query.hits.FetchOptions;
 import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.model.TimeSpan;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.plan.SearchPlan;
 import dev.shardlog.query.queries.QueryParser;
+import dev.shardlog.query.suggest.Suggestions;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A parsed {@code _search}. Each section of the request reads its own members, and this puts them together.
  *
  * @param names of the indexes, in the order of the search's scopes
+ * @param finish may change the reply before it is written, and sees the first hits
  */
-record SearchRequest(Search search, List<String> names) {
+record SearchRequest(
+        Search search,
+        List<String> names,
+        @Nullable Suggestions suggestions,
+        BiConsumer<ObjectNode, List<Ranking.Ranked>> finish) {
     static final int MAX_BYTES = 4 << 20;
 
     private static final long CLAUSE_BYTES = 256;
     private static final String[] KEYS = Stream.of(
-                    SearchPlan.KEYS, Paging.KEYS, FetchOptions.KEYS, AggregationParser.KEYS)
+                    SearchPlan.KEYS,
+                    Paging.KEYS,
+                    FetchOptions.KEYS,
+                    AggregationParser.KEYS,
+                    List.of("suggest", "timeout", "stats", "profile", "terminate_after"))
             .flatMap(List::stream)
             .toArray(String[]::new);
 
-    static SearchRequest parse(List<Mapping> mappings, JsonNode json, SearchMemory.Reservation memory) {
-        Json.allow("search", json, KEYS);
-        return parse(mappings, json, Paging.parse(mappings, json), memory);
+    static SearchRequest parse(List<Mapping> mappings, JsonNode json, long nowMillis, SearchMemory.Reservation memory) {
+        return Unsupported.gathering(() -> {
+            Json.allow("search", json, KEYS);
+            Unsupported.unlessDefault(json, "profile", "false");
+            Unsupported.unlessDefault(json, "terminate_after", "0");
+            if (json.has("timeout")
+                    && !Json.scalar("timeout", json.get("timeout")).equals("-1")) {
+                // It allows a partial answer, and none is ever given.
+                TimeSpan.millis("timeout", json.get("timeout").asString());
+            }
+            return parse(mappings, json, Paging.parse(mappings, json), nowMillis, memory);
+        });
     }
 
-    static SearchRequest parseCount(List<Mapping> mappings, JsonNode json, SearchMemory.Reservation memory) {
-        Json.allow("count", json, "query");
-        return parse(mappings, json, Paging.COUNT, memory);
+    static SearchRequest parseCount(
+            List<Mapping> mappings, JsonNode json, long nowMillis, SearchMemory.Reservation memory) {
+        return Unsupported.gathering(() -> {
+            Json.allow("count", json, "query");
+            return parse(mappings, json, Paging.COUNT, nowMillis, memory);
+        });
     }
 
     private static SearchRequest parse(
-            List<Mapping> mappings, JsonNode json, Paging page, SearchMemory.Reservation memory) {
-        AggregationParser parser = new AggregationParser(mappings);
+            List<Mapping> mappings, JsonNode json, Paging page, long nowMillis, SearchMemory.Reservation memory) {
+        AggregationParser parser = new AggregationParser(mappings, nowMillis);
         List<Aggregation> aggregations = parser.parse(json);
-        JsonNode queries = SearchPlan.queriesOf(json, parser.filters());
+        ObjectNode queries = SearchPlan.queriesOf(json, parser);
+        if (json.has("suggest") && !json.has("query") && aggregations.isEmpty()) {
+            // As in OpenSearch, one that only suggests finds nothing.
+            queries.putObject("query").putObject("match_none");
+        }
         List<String> columns =
                 Stream.concat(parser.columns().stream(), page.columns()).toList();
+        List<QueryParser> readers = mappings.stream()
+                .map(mapping -> new QueryParser(mapping, nowMillis, null))
+                .toList();
+        List<Search.Scope> scopes = scopes(readers, queries, memory);
+        SearchPlan plan = new SearchPlan(
+                mappings.stream().mapToLong(Mapping::version).toArray(),
+                Json.write(queries),
+                columns,
+                nowMillis,
+                !readers.isEmpty() && readers.getFirst().hasLeftUnread());
         return new SearchRequest(
-                new Search(
-                        scopes(mappings, queries, memory),
-                        page,
-                        FetchOptions.parse(json, page),
-                        aggregations,
-                        SearchPlan.of(mappings, queries, columns)),
-                mappings.stream().map(Mapping::name).toList());
+                new Search(scopes, page, FetchOptions.parse(json, page), aggregations, plan),
+                mappings.stream().map(Mapping::name).toList(),
+                json.has("suggest") ? new Suggestions(mappings, json.get("suggest")) : null,
+                (reply, best) -> {});
     }
 
     private static List<Search.Scope> scopes(
-            List<Mapping> mappings, JsonNode queries, SearchMemory.Reservation memory) {
-        return mappings.stream()
-                .map(mapping -> {
-                    QueryParser parser = new QueryParser(mapping);
-                    Search.Scope scope = SearchPlan.scopeOf(parser, mapping.index(), queries);
+            List<QueryParser> parsers, JsonNode queries, SearchMemory.Reservation memory) {
+        return parsers.stream()
+                .map(parser -> {
+                    Search.Scope scope =
+                            SearchPlan.scopeOf(parser, parser.mapping().index(), queries);
                     // A pattern of fields makes many clauses of a few bytes.
                     memory.add(CLAUSE_BYTES * parser.clauses());
                     return scope;

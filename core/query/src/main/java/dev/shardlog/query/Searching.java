@@ -10,20 +10,24 @@ import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.SpareBuckets;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
+import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.plan.SearchPlan;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.NameResolver;
 import dev.shardlog.query.routing.ReplicaSelector;
+import dev.shardlog.query.suggest.Suggestions;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -43,7 +47,7 @@ public final class Searching {
             ClusterState state, SearchRequest request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
 
     private interface Parser {
-        SearchRequest apply(List<Mapping> indexes, JsonNode body, SearchMemory.Reservation memory);
+        SearchRequest apply(List<Mapping> indexes, ObjectNode body, long nowMillis, SearchMemory.Reservation memory);
     }
 
     private final Access access;
@@ -78,7 +82,7 @@ public final class Searching {
         return replanning(
                 PLANS,
                 loop.nowNs(),
-                () -> new Run(indexes, parameters, body, SearchRequest::parseCount)
+                () -> new Run(indexes, parameters, body, SearchRequest::parseCount, null)
                         .answer(result -> completedFuture(JsonReply.of(
                                 200,
                                 withShards(Json.object().put("count", SearchReply.total(result.parts())), result)))));
@@ -87,7 +91,35 @@ public final class Searching {
     /** @param indexes a list of names, aliases and patterns */
     public CompletableFuture<JsonReply> search(String indexes, SearchParameters parameters, byte[] body) {
         long startNs = loop.nowNs();
-        return replanning(PLANS, startNs, () -> search(indexes, parameters, body, startNs));
+        return replanning(
+                PLANS, startNs, () -> search(new Run(indexes, parameters, body, SearchRequest::parse, null), startNs));
+    }
+
+    /** Searches the views of a scroll or a point in time. */
+    CompletableFuture<JsonReply> searchPinned(
+            PinClient.Pin pin, SearchParameters parameters, byte[] body, UnaryOperator<SearchRequest> adapt) {
+        long startNs = loop.nowNs();
+        Parser parser = (indexes, json, nowMillis, reserved) -> adapt.apply(
+                SearchRequest.parse(indexes, json.without("pit"), pin.memo().createdMillis(), reserved));
+        return replanning(PLANS, startNs, () -> search(new Run("", parameters, body, parser, pin), startNs))
+                .exceptionallyCompose(PinClient::relabel);
+    }
+
+    /** Takes something from a search's body, off the loop if that is large. */
+    <T> CompletableFuture<T> read(byte[] body, Function<JsonNode, T> reader) {
+        checkSize(body, 1);
+        return memory.during(reserved -> offload.run(body.length, () -> {
+            reserved.add(SearchMemory.parsedBytes(body));
+            return reader.apply(Json.read(body));
+        }));
+    }
+
+    private static void checkSize(byte[] body, int indexes) {
+        if ((long) body.length * indexes > SearchRequest.MAX_BYTES) {
+            throw new Failure(
+                    Failure.Kind.TOO_LARGE,
+                    "a search may have " + SearchRequest.MAX_BYTES + " bytes, counted once for each of its indexes");
+        }
     }
 
     /** An index may be deleted after a name was resolved to it, and the name may stand for another by then. Or replicas may move, or a field get its type. */
@@ -108,9 +140,7 @@ public final class Searching {
         });
     }
 
-    private CompletableFuture<JsonReply> search(
-            String indexes, SearchParameters parameters, byte[] body, long startNs) {
-        Run run = new Run(indexes, parameters, body, SearchRequest::parse);
+    private CompletableFuture<JsonReply> search(Run run, long startNs) {
         return run.answer(result -> {
             Search search = result.request().search();
             return word(result, result.parts(), startNs)
@@ -131,16 +161,44 @@ public final class Searching {
                                         }
                                         return first;
                                     }))
-                    .thenApply(SearchReply::reply);
+                    .thenCompose(worded -> search.page().collapse() != null
+                                    && search.page().collapse().expands()
+                            ? expand(run, result, worded.reply(), startNs)
+                            : completedFuture(worded.reply()));
         });
+    }
+
+    private CompletableFuture<JsonReply> expand(Run run, Result result, JsonReply collapsed, long startNs) {
+        return offload.run(() -> {
+                    InnerHits inner = new InnerHits(
+                            run.parameters.over(Json.read(run.body)),
+                            collapsed,
+                            result.caller().memory());
+                    return Map.entry(inner, inner.search());
+                })
+                .thenCompose(inner -> search(
+                                new Run(
+                                        run.names,
+                                        run.parameters.only(SearchParameters.FOR_INDEXES),
+                                        inner.getValue(),
+                                        run.parse,
+                                        run.pin),
+                                startNs)
+                        .thenCompose(found -> offload.run(() -> inner.getKey().join(found))));
     }
 
     private CompletableFuture<SearchReply> word(Result result, List<IndexerMessages.Part> parts, long startNs) {
         long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
         ObjectNode json = withShards(Json.object().put("took", took).put("timed_out", false), result);
-        return offload.run(
+        Suggestions suggestions = result.request().suggestions();
+        CompletableFuture<ObjectNode> frame = suggestions == null
+                ? completedFuture(json)
+                : new SuggestPhase(scatter, offload, result.state(), result.caller())
+                        .run(suggestions)
+                        .thenApply(found -> found.isEmpty() ? json : json.set("suggest", found));
+        return frame.thenCompose(framed -> offload.run(
                 SearchReply.workOf(result.request().search(), parts),
-                () -> SearchReply.of(result.request(), parts, result.caller(), json));
+                () -> SearchReply.of(result.request(), parts, result.caller(), framed)));
     }
 
     private static ObjectNode withShards(ObjectNode json, Result result) {
@@ -158,10 +216,12 @@ public final class Searching {
         private final SearchParameters parameters;
         private final byte[] body;
         private final Parser parse;
+        private final PinClient.@Nullable Pin pin;
 
         private SearchMemory.Reservation reserved = memory.reserve();
 
-        Run(String names, SearchParameters parameters, byte[] body, Parser parse) {
+        Run(String names, SearchParameters parameters, byte[] body, Parser parse, PinClient.@Nullable Pin pin) {
+            this.pin = pin;
             this.names = names;
             this.parameters = parameters;
             this.body = body;
@@ -176,12 +236,11 @@ public final class Searching {
             return access.begin().thenCompose(known -> {
                 scatter.admit(known, parameters.token());
                 CompletableFuture<ClusterState> confirmed = access.confirmed();
-                Guess guess = guessesHold && NameResolver.isQuick(known, names) ? guess(known) : null;
+                Guess guess = pin == null && guessesHold && NameResolver.isQuick(known, names) ? guess(known) : null;
                 return confirmed.thenCompose(state -> {
                     guessesHold = Scatter.isAlike(known, state);
                     boolean alike = guessesHold;
-                    CompletableFuture<Found> answer = access.names
-                            .resolveAll(state, names)
+                    CompletableFuture<Found> answer = resolve(state)
                             .thenCompose(indexes ->
                                     alike && guess != null && guess.indexes().equals(indexes)
                                             ? guess.found()
@@ -189,6 +248,19 @@ public final class Searching {
                     return answer.thenApply(found -> new Result(state, found.request(), found.caller(), found.parts()));
                 });
             });
+        }
+
+        private CompletableFuture<List<Mapping>> resolve(ClusterState state) {
+            if (pin == null) {
+                return parameters.resolve(access, state, names);
+            }
+            List<String> scopes = pin.memo().indexes();
+            List<Mapping> indexes = access.mappings.requireAll(
+                    state, scopes.stream().map(Names::nameOf).toList());
+            if (!indexes.stream().map(Mapping::index).toList().equals(scopes)) {
+                throw PinMessages.missing();
+            }
+            return completedFuture(indexes);
         }
 
         private @Nullable Guess guess(ClusterState known) {
@@ -201,12 +273,7 @@ public final class Searching {
         }
 
         private CompletableFuture<Found> find(ClusterState state, List<Mapping> indexes) {
-            if ((long) body.length * indexes.size() > SearchRequest.MAX_BYTES) {
-                throw new Failure(
-                        Failure.Kind.TOO_LARGE,
-                        "a search may have " + SearchRequest.MAX_BYTES
-                                + " bytes, counted once for each of its indexes");
-            }
+            checkSize(body, indexes.size());
             // What a wrong guess still receives is dropped.
             reserved.close();
             reserved = memory.reserve();
@@ -215,12 +282,13 @@ public final class Searching {
             long work = indexes.stream()
                     .mapToLong(mapping -> body.length + 8L * mapping.fields().size())
                     .sum();
+            long nowMillis = access.metadata.nowMicros() / 1000;
             return offload.run(work, () -> {
                         own.add(SearchMemory.parsedBytes(body) * Math.max(1, indexes.size()));
-                        return parse.apply(indexes, parameters.over(Json.read(body)), own);
+                        return parse.apply(indexes, parameters.over(Json.read(body)), nowMillis, own);
                     })
                     .thenCompose(request -> {
-                        Scatter.Caller caller = new Scatter.Caller(parameters, own, own.bytes());
+                        Scatter.Caller caller = new Scatter.Caller(parameters, own, own.bytes(), pin);
                         Search search = request.search();
                         return scatter.search(state, search, caller)
                                 .exceptionallyCompose(error -> {

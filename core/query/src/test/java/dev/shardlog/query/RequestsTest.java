@@ -36,27 +36,27 @@ class RequestsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            {"suggest": {}}                                             | [suggest] is not supported in [search]
-            {"query": {"wildcard": {"t": "a*"}}}                        | query [wildcard] is not supported
-            {"query": {"match": {"t": {"query": "a", "_name": "x"}}}} | [_name] is not supported in [match]
+            {"knn": {}, "query": {"nested": {}}, "sort": {"n": {"x": 1}}} | [knn] is not supported in [search]; [x] is not supported in [sort]; query [nested]
+            {"query": {"script": {"script": "a"}}}                      | query [script] is not supported
+            {"query": {"match": {"t": {"query": "a", "x": 1, "y": 2}}}} | [x] is not supported in [match]; [y] is not supported in [match]
             {"query": {"match": {"t": "a", "n": 1}}}                    | exactly one member
             {"query": {"match": {"t": null}}}                           | [query] must be a string
             {"query": {"term": {"filler": "a"}}}                        | [filler] since it is not indexed
             {"query": {"term": {"n": "many"}}}                          | [n] needs a number
             {"query": {"term": {"n": 1e999999999}}}                     | at most 1000 digits
-            {"query": {"range": {"d": {"gt": "now-1d"}}}}               | date math is not supported
+            {"query": {"range": {"d": {"gt": "now-1x"}}}}               | needs date math
             {"query": {"range": {"n": {"gt": 1, "gte": 1}}}}            | not both
             {"query": {"match_all": {"boost": -1}}}                     | [boost]
             {"query": {"prefix": {"n": "1"}}}                           | [n] is a long
             {"query": {"match": {"t": {"query": "a", "fuzziness": 3}}}} | [fuzziness] must be
             {"query": {"bool": {"minimum_should_match": "most"}}}       | [minimum_should_match] must be
-            {"query": {"multi_match": {"query": "a", "type": "bool_prefix"}}} | [bool_prefix] is not supported
+            {"query": {"multi_match": {"query": "a", "type": "any"}}}   | [any] is not supported
             {"query": {"terms": {"t": {"index": "other"}}}}             | looking them up
             {"sort": "t"}                                               | [t], which is text
-            {"sort": "_doc"}                                            | [_doc] is not supported
+            {"sort": "_script"}                                         | [_script] is not supported
             {"search_after": [1]}                                       | needs a [sort]
-            {"aggs": {"a": {"cardinality": {"field": "n"}}}}            | [cardinality] is not supported
-            {"aggs": {"a": {"terms": {"field": "n", "include": "x"}}}}  | [include] is not supported
+            {"aggs": {"a": {"percentiles": {"field": "n"}}}}            | [percentiles] is not supported
+            {"aggs": {"a": {"terms": {"field": "n", "include": "x"}}}}  | only for a keyword
             {"aggs": {"a": {"terms": {"field": "n", "order": {"b": "asc"}}}}} | [order] by [b]
             {"aggs": {"a": {"histogram": {"field": "d", "interval": 1}}}} | which is a date
             {"from": 9999, "size": 2}                                   | the limit is 10000
@@ -66,8 +66,8 @@ class RequestsTest {
             []                                                          | must be an object
             """)
     void aBadSearchIsRefusedByName(String request, String cause) {
-        assertThatThrownBy(
-                        () -> SearchRequest.parse(List.of(MAPPING), json(request), new SearchMemory(1 << 30).reserve()))
+        assertThatThrownBy(() ->
+                        SearchRequest.parse(List.of(MAPPING), json(request), 0, new SearchMemory(1 << 30).reserve()))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining(cause);
     }
@@ -96,7 +96,7 @@ class RequestsTest {
             d | {"gt": "1970-01-01T01:00+01:00", "lt": 99000} | 60000         | 98999
             """)
     void rangesRoundInward(String path, String range, long from, long to) {
-        assertThat(new QueryParser(MAPPING).parse(json("{\"range\":{\"" + path + "\":" + range + "}}")))
+        assertThat(new QueryParser(MAPPING, 0, null).parse(json("{\"range\":{\"" + path + "\":" + range + "}}")))
                 .isEqualTo(new NumberRange(path, Query.Access.BOTH, from, to));
     }
 
@@ -109,7 +109,7 @@ class RequestsTest {
             {"post_filter": {"fuzzy": {"t": "a"}}}                                                 | true
             """)
     void onlyScoredOrFuzzyTextTakesARoundForStatistics(String request, boolean needed) {
-        assertThat(SearchRequest.parse(List.of(MAPPING), json(request), new SearchMemory(1 << 30).reserve())
+        assertThat(SearchRequest.parse(List.of(MAPPING), json(request), 0, new SearchMemory(1 << 30).reserve())
                         .search()
                         .needsStatistics())
                 .isEqualTo(needed);
@@ -165,7 +165,7 @@ class RequestsTest {
             {"term": {"n": #}}           | 9007199254740993.0 | 9007199254740993
             """)
     void aNumberStandsForTheTextThatOpenSearchMakesOfIt(String query, String number, String text) {
-        assertThat(new QueryParser(MAPPING).parse(json(query.replace("#", number))))
-                .isEqualTo(new QueryParser(MAPPING).parse(json(query.replace("#", '"' + text + '"'))));
+        assertThat(new QueryParser(MAPPING, 0, null).parse(json(query.replace("#", number))))
+                .isEqualTo(new QueryParser(MAPPING, 0, null).parse(json(query.replace("#", '"' + text + '"'))));
     }
 }

@@ -211,7 +211,7 @@ public final class Gateway implements HttpServer.Handler {
         IndexEndpoints.addTo(routes, operators, new IndexClient(search.documents(), new DropLog(cluster)));
         new GetEndpoints(search.documents(), offload).addTo(routes, admission);
         new ActionEndpoints(loop, metadata, cluster, search.documents(), offload).addTo(routes);
-        new SearchEndpoints(loop, search.searching(), offload).addTo(routes, admission);
+        new SearchEndpoints(loop, search, offload).addTo(routes, admission);
     }
 
     /** Each method and path, such as {@code PUT /{index}}. */

@@ -21,6 +21,7 @@ import dev.shardlog.indexer.search.Searches;
 import dev.shardlog.indexer.segments.SegmentExchange;
 import dev.shardlog.indexer.upkeep.RetiredSnapshots;
 import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.query.messages.RejectionMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
@@ -131,6 +132,14 @@ public final class Indexer {
                 IndexerMessages.SearchPartitions.class,
                 search -> searches.search(search, () -> searchable(search.targets(), search.evenIfLagging()))
                         .thenApply(parts -> unlessDropped(search.search(), parts)));
+        network.serve(
+                PinMessages.Open.class,
+                open -> searchable(open.targets(), open.evenIfLagging())
+                        .thenCompose(replicas -> searches.pin(open, replicas)));
+        searches.pins().serveOn(network);
+        network.serve(
+                IndexerMessages.LookUpWords.class,
+                asked -> searches.lookUp(asked, () -> searchable(asked.targets(), asked.evenIfLagging())));
         network.serve(AskApplied.class, asked -> CompletableFuture.completedFuture(hosted.applied(asked.shard())));
         // An outcome may rest on a field that the asking gateway has not heard of yet.
         ArchiveWaits archive = new ArchiveWaits(loop, metadata);

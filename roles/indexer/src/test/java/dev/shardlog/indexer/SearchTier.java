@@ -173,6 +173,7 @@ final class SearchTier {
                 (proxy, method, arguments) -> switch (method.getName()) {
                     case "state" -> state;
                     case "reachable" -> true;
+                    case "nowMicros" -> 0L;
                     default -> completedFuture(state);
                 });
     }

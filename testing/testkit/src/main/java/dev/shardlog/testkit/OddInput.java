@@ -68,6 +68,9 @@ public final class OddInput {
             "",
             " ",
             "oak lamp",
+            "oak~ (l?mp* OR -a:[1 TO *]^2) /o.k/",
+            "(a{999}){999}",
+            "now+999999999y/w",
             "true",
             "7",
             " 19.99 ",
@@ -167,9 +170,36 @@ public final class OddInput {
                 "{'exists':{'field':F}}",
                 "{'prefix':{F:V}}",
                 "{'match_phrase':{F:V}}",
-                "{'multi_match':{'query':V}}"));
+                "{'multi_match':{'query':V}}",
+                "{'wildcard':{F:V}}",
+                "{'regexp':{F:{'value':V,'case_insensitive':true}}}",
+                "{'match_phrase_prefix':{F:V}}",
+                "{'match_bool_prefix':{F:{'query':V,'_name':F}}}",
+                "{'query_string':{'query':V}}",
+                "{'simple_query_string':{'query':V,'fields':[F]}}",
+                "{'wrapper':{'query':V}}",
+                "{'fuzzy':{F:V}}",
+                "{'range':{F:{'gte':V,'time_zone':'Asia/Tokyo'}}}",
+                "{'range':{F:{'lt':'2027','format':V}}}",
+                "{'function_score':{'field_value_factor':{'field':F,'missing':V,'modifier':'square'}}}",
+                "{'function_score':{'gauss':{F:{'origin':V,'scale':V}},'min_score':0.5}}",
+                "{'function_score':{'random_score':{'seed':V},'weight':V}}",
+                "{'boosting':{'positive':{'match_all':{}},'negative':{'exists':{'field':F}},'negative_boost':V}}"));
         String rest = oneOf(List.of(
                 "'size':3",
+                "'sort':'_doc','search_after':[V]",
+                "'collapse':{'field':F,'inner_hits':{'name':V}}",
+                "'docvalue_fields':[F],'stored_fields':V",
+                "'explain':true",
+                "'highlight':{'fields':{'*':{}},'require_field_match':false,'fragment_size':3,'no_match_size':2}",
+                "'slice':{'id':V,'max':30}",
+                "'suggest':{'text':V,'x':{'term':{'field':F}},'y':{'phrase':{'field':F,'gram_size':2}}}",
+                "'aggs':{'x':{'cardinality':{'field':F,'missing':V}},'y':{'missing':{'field':F}}}",
+                "'aggs':{'x':{'global':{},'aggs':{'y':{'extended_stats':{'field':F,'sigma':V}}}}}",
+                "'aggs':{'x':{'terms':{'field':F,'exclude':V},'aggs':{'y':{'top_hits':{}}}}}",
+                "'aggs':{'x':{'filters':{'filters':{F:{'term':{F:V}}},'other_bucket':true}}}",
+                "'aggs':{'x':{'date_histogram':{'field':F,'calendar_interval':'year','min_doc_count':1,'missing':V}}}",
+                "'aggs':{'x':{'date_histogram':{'field':F,'fixed_interval':'9d','time_zone':'CET','extended_bounds':{'min':V}}}}",
                 "'sort':{F:'desc'}",
                 "'sort':{F:{'missing':V}}",
                 "'sort':[F],'search_after':[V]",
@@ -177,7 +207,8 @@ public final class OddInput {
                 "'aggs':{'x':{'stats':{'field':F,'missing':V}}}",
                 "'aggs':{'x':{'histogram':{'field':F,'interval':V}}}",
                 "'aggs':{'x':{'range':{'field':F,'ranges':[{'from':V}]}}}"));
-        String template = random.nextBoolean() ? "{'query':" + query + "}" : "{" + rest + "}";
+        String template =
+                oneOf(List.of("{'query':" + query + "}", "{" + rest + "}", "{'query':" + query + "," + rest + "}"));
         return template.replace('\'', '"').replace("F", field).replace("V", scalar());
     }
 

@@ -52,7 +52,7 @@ public final class Json {
     public static void allow(String what, JsonNode json, String... names) {
         for (Map.Entry<String, JsonNode> member : members(what, json)) {
             if (!Arrays.asList(names).contains(member.getKey())) {
-                throw Failure.invalid("[" + member.getKey() + "] is not supported in [" + what + "]");
+                Unsupported.refuse("[" + member.getKey() + "] is not supported in [" + what + "]");
             }
         }
     }

@@ -1,6 +1,7 @@
 package dev.shardlog.index.aggregations;
 
 import dev.shardlog.index.columns.Entries;
+import dev.shardlog.index.details.HitDetailer;
 import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Clause;
@@ -10,16 +11,24 @@ import dev.shardlog.index.matching.SegmentWorkers;
 import dev.shardlog.index.matching.Window;
 import dev.shardlog.index.queries.Translator;
 import dev.shardlog.query.aggregations.Aggregation;
+import dev.shardlog.query.aggregations.Buckets;
 import dev.shardlog.query.aggregations.Buckets.Bucket;
+import dev.shardlog.query.aggregations.CardinalityAggregation;
+import dev.shardlog.query.aggregations.DateHistogramAggregation;
+import dev.shardlog.query.aggregations.ExtendedStatsAggregation;
 import dev.shardlog.query.aggregations.FilterAggregation;
+import dev.shardlog.query.aggregations.FiltersAggregation;
+import dev.shardlog.query.aggregations.GlobalAggregation;
 import dev.shardlog.query.aggregations.HistogramAggregation;
 import dev.shardlog.query.aggregations.MetricAggregation;
 import dev.shardlog.query.aggregations.Partial;
 import dev.shardlog.query.aggregations.RangeAggregation;
 import dev.shardlog.query.aggregations.TermsAggregation;
+import dev.shardlog.query.aggregations.TopHitsAggregation;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
 import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.queries.MatchAll;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +49,10 @@ public final class Aggregator {
     final Budget budget;
     final Search.Scope scope;
     final Translator translator;
+    final HitDetailer detailer;
+    final TermFilters termFilters = new TermFilters();
     private final Matches root;
+    private final TopHitsAggregator topHits;
     private final FilterAggregator filters;
 
     /** @param root the matches of the search's query */
@@ -60,6 +72,8 @@ public final class Aggregator {
         this.translator = translator;
         this.root = root;
         this.filters = new FilterAggregator(root);
+        this.topHits = new TopHitsAggregator(root, scope.query());
+        this.detailer = new HitDetailer(scope, translator, budget);
     }
 
     public List<Partial> run(List<Aggregation> aggregations) throws IOException {
@@ -82,11 +96,25 @@ public final class Aggregator {
     private Partial one(Aggregation.Shape shape, List<Aggregation> children, Matches docs) throws IOException {
         return switch (shape) {
             case FilterAggregation filter -> filters.run(this, filter, children, docs);
+            case FiltersAggregation several -> filters.run(this, several, children, docs);
+            case CardinalityAggregation distinct -> CardinalityAggregator.run(this, distinct, docs);
+            case DateHistogramAggregation dates -> HistogramAggregator.run(this, dates, children, docs);
+            case ExtendedStatsAggregation extended -> MetricAggregator.run(this, extended, docs);
+            case GlobalAggregation() -> global(children);
+            case TopHitsAggregation hits -> topHits.run(this, hits, docs);
             case HistogramAggregation histogram -> HistogramAggregator.run(this, histogram, children, docs);
             case MetricAggregation metric -> MetricAggregator.run(this, metric, docs);
             case RangeAggregation ranges -> RangeAggregator.run(this, ranges, children, docs);
             case TermsAggregation terms -> TermsAggregator.run(this, terms, children, docs);
         };
+    }
+
+    private Buckets global(List<Aggregation> children) throws IOException {
+        Matches all = everything();
+        budget.countBuckets(1);
+        Aggregator unbounded = new Aggregator(
+                segments, workers, dictionaries, budget, scope.withQuery(new MatchAll()), translator, all);
+        return Buckets.of(List.of(unbounded.finish(Key.of(0), all.count(), children, all)));
     }
 
     FieldReader open(Matches.Part part, SearchColumn column, @Nullable Key missing) throws IOException {

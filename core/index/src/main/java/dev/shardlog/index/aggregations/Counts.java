@@ -3,6 +3,8 @@ package dev.shardlog.index.aggregations;
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.matching.Budget;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,25 @@ final class Counts {
             }
             return 1;
         });
+    }
+
+    /** Empties the other buckets. */
+    void retain(IntPredicate wanted) {
+        IntArrayList others = new IntArrayList();
+        forEach((bucket, count) -> {
+            if (!wanted.test(bucket)) {
+                others.add(bucket);
+                sum -= count;
+            }
+            return 1;
+        });
+        for (int bucket : others.toArray()) {
+            if (sparse != null) {
+                sparse.remove(bucket);
+            } else {
+                dense[bucket] = 0;
+            }
+        }
     }
 
     /** Of all buckets. */

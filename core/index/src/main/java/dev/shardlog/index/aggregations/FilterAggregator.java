@@ -8,8 +8,10 @@ import dev.shardlog.index.matching.Window;
 import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.Buckets;
 import dev.shardlog.query.aggregations.FilterAggregation;
+import dev.shardlog.query.aggregations.FiltersAggregation;
 import dev.shardlog.query.model.Key;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,19 @@ final class FilterAggregator {
         Matches passed = filter(aggregator, filter.slot(), docs);
         aggregator.budget.countBuckets(1);
         return Buckets.of(List.of(aggregator.finish(Key.of(0), passed.count(), children, passed)));
+    }
+
+    Buckets run(Aggregator aggregator, FiltersAggregation several, List<Aggregation> children, Matches docs)
+            throws IOException {
+        aggregator.budget.countBuckets(several.slots().size());
+        List<Buckets.Bucket> buckets = new ArrayList<>();
+        for (int slot : several.slots()) {
+            long heldBefore = aggregator.budget.heldBytes();
+            Matches passed = filter(aggregator, slot, docs);
+            buckets.add(aggregator.finish(Key.of(buckets.size()), passed.count(), children, passed));
+            aggregator.budget.hold(heldBefore - aggregator.budget.heldBytes());
+        }
+        return Buckets.of(buckets);
     }
 
     private Matches filter(Aggregator aggregator, int slot, Matches docs) throws IOException {

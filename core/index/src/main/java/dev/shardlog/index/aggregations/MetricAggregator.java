@@ -2,7 +2,9 @@ package dev.shardlog.index.aggregations;
 
 import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.Window;
+import dev.shardlog.query.aggregations.ExtendedStatsAggregation;
 import dev.shardlog.query.aggregations.MetricAggregation;
+import dev.shardlog.query.aggregations.Moments;
 import dev.shardlog.query.aggregations.Statistic;
 import dev.shardlog.query.aggregations.Stats;
 import java.io.IOException;
@@ -13,6 +15,24 @@ import java.util.concurrent.ConcurrentSkipListMap;
 /** Computes a {@code stats}, or one of its parts. */
 final class MetricAggregator {
     private MetricAggregator() {}
+
+    static Moments run(Aggregator aggregator, ExtendedStatsAggregation extended, Matches docs) throws IOException {
+        MetricAggregation metric = extended.stats();
+        DoubleSummaryStatistics squares = new DoubleSummaryStatistics();
+        Window scratch = new Window();
+        for (Matches.Part part : docs.parts()) {
+            FieldReader values = aggregator.open(part, metric.column(), metric.missing());
+            for (Matches.Run run : part.runs()) {
+                aggregator.read(values, run, scratch, batch -> {
+                    for (int i = 0; i < batch.size; i++) {
+                        double value = metric.column().valueOf(batch.values[i]);
+                        squares.accept(value * value);
+                    }
+                });
+            }
+        }
+        return new Moments(run(aggregator, metric, docs), squares.getSum());
+    }
 
     static Stats run(Aggregator aggregator, MetricAggregation metric, Matches docs) throws IOException {
         boolean onlyCounts = metric.statistic() == Statistic.COUNT;

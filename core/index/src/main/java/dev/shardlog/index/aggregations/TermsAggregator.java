@@ -5,11 +5,13 @@ import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.Buckets;
 import dev.shardlog.query.aggregations.TermsAggregation;
+import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 
 /** Computes a {@code terms}: the buckets that may be shown, and a bound on the rest. */
 final class TermsAggregator {
@@ -28,8 +30,8 @@ final class TermsAggregator {
                                 terms.missing(),
                                 aggregator.budget)
                         : new NumberGrouping(number -> number, column.isReal(), 0, 1, aggregator.budget));
-        Counts counts = source.count(docs);
-        Counts shown = terms.minDocuments() == 0 ? source.count(aggregator.everything()) : counts;
+        Counts counts = count(source, terms, docs);
+        Counts shown = terms.minDocuments() == 0 ? count(source, terms, aggregator.everything()) : counts;
         int wanted = terms.candidates();
         Comparator<Chosen> order = Comparator.comparing(Chosen::counted, terms.roughOrder());
         // One more than is wanted tells how many documents those left out can have.
@@ -58,5 +60,14 @@ final class TermsAggregator {
                         .mapToLong(bucket -> bucket.counted().documents())
                         .sum();
         return new Buckets(source.descend(kept, children, docs), others, error);
+    }
+
+    private static Counts count(Bucketing source, TermsAggregation terms, Matches docs) throws IOException {
+        Counts counts = source.count(docs);
+        if (terms.filter() != null) {
+            Predicate<Key> wanted = source.aggregator().termFilters.of(terms.filter(), source.aggregator().budget);
+            counts.retain(bucket -> wanted.test(source.grouping().keyOf(bucket)));
+        }
+        return counts;
     }
 }

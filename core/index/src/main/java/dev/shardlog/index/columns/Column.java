@@ -146,6 +146,16 @@ public final class Column {
                 : requireNonNull(requireNonNull(predecessor).get()).asOf(view);
     }
 
+    /** A copy that never changes, with the values that a view's reader gives. */
+    Column copyAsRead(ColumnReader reader) throws IOException {
+        Column copy = new Column(built, reader::forEach);
+        copy.changed = changed;
+        for (int number = builtTerms, end = termCount(); number < end; number++) {
+            copy.addTerm(addedTerm(number));
+        }
+        return copy;
+    }
+
     void succeed(Column old, long revision) {
         since = revision;
         predecessor = new WeakReference<>(old);

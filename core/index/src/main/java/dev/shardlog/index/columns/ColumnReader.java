@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.util.BytesRef;
@@ -42,6 +43,23 @@ public final class ColumnReader {
             }
             from = to;
             batches.accept(entries);
+        }
+    }
+
+    /** Gives the values of every document that has some. */
+    void forEach(ValueSource.Sink sink) throws IOException {
+        int maxDoc = column.segment().maxDoc();
+        for (int base = 0; base < maxDoc; base += BATCH) {
+            int[] docs = IntStream.range(base, Math.min(maxDoc, base + BATCH)).toArray();
+            read(docs, docs.length, batch -> {
+                for (int from = 0, to = 0; from < batch.size; from = to) {
+                    while (to < batch.size && batch.docs[to] == batch.docs[from]) {
+                        to++;
+                    }
+                    System.arraycopy(batch.values, from, batch.values, 0, to - from);
+                    sink.accept(batch.docs[from], batch.values, to - from);
+                }
+            });
         }
     }
 

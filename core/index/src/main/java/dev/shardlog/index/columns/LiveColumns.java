@@ -94,6 +94,7 @@ public final class LiveColumns implements AutoCloseable {
 
     public void drop(SegmentColumns segment) {
         if (segments.remove(segment)) {
+            segment.droppedBytes = segment.bytes;
             dropped.add(segment);
         }
     }

@@ -17,6 +17,9 @@ public final class SegmentColumns {
     /** The heap that their columns take. */
     long bytes;
 
+    /** The heap that its columns took when it left its partition; negative until then. */
+    volatile long droppedBytes = -1;
+
     private FixedBitSet live;
     private boolean liveIsShown;
     private int liveCount;
@@ -40,6 +43,16 @@ public final class SegmentColumns {
     /** The heap that such columns take. */
     public long loadedBytes() {
         return bytes;
+    }
+
+    /** Whether only views keep it. Any thread may call. */
+    public boolean isDropped() {
+        return droppedBytes >= 0;
+    }
+
+    /** The heap of its columns that only views keep. Any thread may call. */
+    public long droppedBytes() {
+        return Math.max(0, droppedBytes);
     }
 
     SegmentDocuments showDocuments() {

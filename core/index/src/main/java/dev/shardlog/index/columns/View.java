@@ -2,8 +2,13 @@ package dev.shardlog.index.columns;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOUtils;
@@ -16,12 +21,51 @@ public final class View implements AutoCloseable {
     private final AtomicInteger holders = new AtomicInteger(1);
 
     View(List<SegmentColumns> segments, Revision revision) {
+        this(
+                revision,
+                segments.stream()
+                        .filter(segment -> segment.liveCount() > 0)
+                        .map(segment -> new Leaf(segment, revision))
+                        .toList());
+    }
+
+    private View(Revision revision, List<Leaf> leaves) {
         this.revision = revision;
-        this.leaves = segments.stream()
-                .filter(segment -> segment.liveCount() > 0)
-                .map(segment -> new Leaf(segment, revision))
-                .toList();
+        this.leaves = leaves;
         leaves.forEach(leaf -> leaf.segment.reader().incRef());
+    }
+
+    /**
+     * The same instant, for holding long: it has copies of the columns that have changed, and so needs no chain of revisions.
+     *
+     * @param fields those that it will be asked about
+     * @param memory is told of the bytes that it takes
+     */
+    public View detach(Predicate<String> fields, LongConsumer memory) throws IOException {
+        Revision alone = new Revision(revision.number, Map.of());
+        List<Leaf> copies = new ArrayList<>();
+        for (Leaf leaf : leaves) {
+            memory.accept(leaf.live.ramBytesUsed());
+            Map<String, Column> columns = new HashMap<>();
+            for (String field : leaf.segment.writers.keySet()) {
+                Column column = fields.test(field) ? leaf.changing(field) : null;
+                if (column != null && column.changed().count() > 0) {
+                    long likely = column.bytes();
+                    memory.accept(likely);
+                    Column copy = column.copyAsRead(leaf.read(column));
+                    memory.accept(copy.changingBytes() - likely);
+                    columns.put(field, copy);
+                }
+            }
+            copies.add(new Leaf(leaf, alone, columns));
+        }
+        return new View(alone, copies);
+    }
+
+    /** For one who holds it, and lends it to another, who closes it too. */
+    public View retain() {
+        holders.incrementAndGet();
+        return this;
     }
 
     /** The segments that have live documents. */
@@ -53,7 +97,20 @@ public final class View implements AutoCloseable {
         private final int liveCount;
         private final SegmentDocuments documents;
 
+        /** Null unless its view is detached. */
+        private final @Nullable Map<String, Column> copies;
+
+        private Leaf(Leaf original, Revision revision, Map<String, Column> copies) {
+            this.segment = original.segment;
+            this.revision = revision;
+            this.live = original.live;
+            this.liveCount = original.liveCount;
+            this.documents = original.documents;
+            this.copies = copies;
+        }
+
         private Leaf(SegmentColumns segment, Revision revision) {
+            this.copies = null;
             this.segment = segment;
             this.revision = revision;
             this.live = segment.showLive();
@@ -76,6 +133,9 @@ public final class View implements AutoCloseable {
 
         /** Null if the field has the values that the segment was built with, its {@link BuiltValues}. */
         public @Nullable Column changing(String field) {
+            if (copies != null) {
+                return copies.get(field);
+            }
             ColumnWriter writer = segment.writers.get(field);
             return writer == null ? null : writer.column().asOf(revision);
         }

@@ -39,7 +39,7 @@ public final class FieldReader {
     private final Entries second = new Entries();
     private final Entries joined = new Entries();
 
-    FieldReader(ColumnReader numbers) {
+    public FieldReader(ColumnReader numbers) {
         this(numbers, null, null, null);
     }
 
@@ -131,7 +131,7 @@ public final class FieldReader {
     }
 
     /** No document in the block that has this one has a higher number, or else a lower one, counting {@code none} for none. */
-    long bound(int doc, boolean highest, long none) {
+    public long bound(int doc, boolean highest, long none) {
         Bounds bounds = column.column().bounds();
         long bound = highest ? bounds.greatest(doc) : bounds.least(doc);
         if (convert != null && bounds.least(doc) <= bounds.greatest(doc)) {

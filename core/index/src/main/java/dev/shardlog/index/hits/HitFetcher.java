@@ -12,6 +12,7 @@ import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fetch phase on an indexer: reads the documents of the hits that have been chosen. */
@@ -48,6 +49,9 @@ public final class HitFetcher {
         Document whole = filter == null ? documents.withoutSource(hit.doc()) : documents.read(hit.doc());
         byte[] source = filter == null ? whole.source() : budget.filtering.apply(filter, whole.source());
         List<Key> keys = List.copyOf(hit.keys().subList(0, page.sort().size()));
+        if (page.collapse() != null) {
+            keys = Stream.concat(keys.stream(), Stream.of(hit.keys().getLast())).toList();
+        }
         long bytes = HIT_BYTES + 2L * whole.id().length() + source.length;
         for (Key key : keys) {
             bytes += KEY_BYTES + key.termBytes();

@@ -3,9 +3,12 @@ package dev.shardlog.index.hits;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.index.matching.Matcher;
 import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.model.Key;
+import dev.shardlog.query.model.SortOrder;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One level of a sort, within one segment. It gives documents <b>ranks</b>: numbers in the order of their keys, which are
@@ -32,7 +35,28 @@ interface Level {
         return false;
     }
 
-    static Level ofScores(Matcher matcher) {
+    /** @param matcher bounds the scores, if it is known */
+    static Level of(SortOrder order, String index, SearchedSegment segment, @Nullable Matcher matcher)
+            throws IOException {
+        return switch (order.by()) {
+            case SCORE -> ofScores(matcher);
+            case ID -> ofIds(segment);
+            case DOC -> new DocLevel(ofTies(segment), index, segment);
+            case COLUMN -> {
+                FieldReader values = FieldReader.of(segment, index, order.column(), null);
+                yield order.column().hasTerms()
+                        ? new TermLevel(values.column(), order)
+                        : new NumberLevel(values, order.greatest(), order.missing());
+            }
+        };
+    }
+
+    /** The last level of every sort. */
+    static Level ofTies(SearchedSegment segment) throws IOException {
+        return new NumberLevel(new FieldReader(segment.column(Schema.TIE, false)), false, 0);
+    }
+
+    static Level ofScores(@Nullable Matcher matcher) {
         return new Level() {
             private float best = -1;
 
@@ -61,7 +85,7 @@ interface Level {
             @Override
             public long bound(int doc, boolean highest) throws IOException {
                 if (best < 0) {
-                    best = matcher.bestScore();
+                    best = matcher == null ? Float.POSITIVE_INFINITY : matcher.bestScore();
                 }
                 return Values.ordered(highest ? best : 0);
             }

@@ -9,7 +9,6 @@ import dev.shardlog.index.matching.Matcher;
 import dev.shardlog.index.matching.ScoreFilter;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.Window;
-import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * One thread's first hits. It narrows each batch of matches by their {@linkplain Level ranks}, a level at a time, and reads
  * the keys only of the few that are left. The last level is the hash of the {@link TieOrder}.
  */
-public final class TopHits {
+public final class TopHits implements HitCollector {
     private static final SortOrder BEST_FIRST = new SortOrder(
             SortOrder.By.SCORE, new SearchColumn("_score", FieldType.FLOAT, List.of(), List.of()), true, false, 0);
 
@@ -62,6 +61,7 @@ public final class TopHits {
     private final String index;
     private final List<SortOrder> orders;
     private final List<Key> after;
+    private final Paging.@Nullable Resume resume;
     private final int wanted;
     private final Budget budget;
     private final PriorityQueue<Candidate> worstFirst;
@@ -76,8 +76,9 @@ public final class TopHits {
 
     public TopHits(String index, Paging page, Budget budget) {
         this.index = index;
-        this.orders = page.sort().isEmpty() ? List.of(BEST_FIRST) : page.sort();
+        this.orders = ordersOf(page);
         this.after = page.after();
+        this.resume = page.resume();
         this.wanted = page.top();
         this.budget = budget;
         this.worstFirst = new PriorityQueue<>(Collections.reverseOrder(this::compare));
@@ -85,7 +86,13 @@ public final class TopHits {
         this.tied = Stream.generate(Batch::new).limit(levels.length).toArray(Batch[]::new);
     }
 
-    public void enter(SearchedSegment next, Matcher itsMatcher) {
+    static List<SortOrder> ordersOf(Paging page) {
+        return page.sort().isEmpty() ? List.of(BEST_FIRST) : page.sort();
+    }
+
+    /** @param itsMatcher null if nothing will be ruled out */
+    @Override
+    public void enter(SearchedSegment next, @Nullable Matcher itsMatcher) {
         segment = next;
         matcher = itsMatcher;
         rivals = null;
@@ -103,20 +110,7 @@ public final class TopHits {
     }
 
     private Level open(int depth, SearchedSegment in) throws IOException {
-        if (depth == orders.size()) {
-            return new NumberLevel(new FieldReader(in.column(Schema.TIE, false)), false, 0);
-        }
-        SortOrder order = orders.get(depth);
-        return switch (order.by()) {
-            case SCORE -> Level.ofScores(requireNonNull(matcher));
-            case ID -> Level.ofIds(in);
-            case COLUMN -> {
-                FieldReader values = FieldReader.of(in, index, order.column(), null);
-                yield order.column().hasTerms()
-                        ? new TermLevel(values.column(), order)
-                        : new NumberLevel(values, order.greatest(), order.missing());
-            }
-        };
+        return depth == orders.size() ? Level.ofTies(in) : Level.of(orders.get(depth), index, in, matcher);
     }
 
     /** Ranks are turned by this, so that the lower always comes first. */
@@ -144,7 +138,7 @@ public final class TopHits {
         return ranks;
     }
 
-    /** Removes documents that cannot displace the last hit, without reading them. They need not be matches. */
+    @Override
     public void ruleOut(Window window) throws IOException {
         if (worstFirst.size() < wanted || window.size() <= FEW) {
             return;
@@ -188,7 +182,7 @@ public final class TopHits {
         }
     }
 
-    /** Takes some rising matches. */
+    @Override
     public void collect(int[] docs, float[] scores, int count) throws IOException {
         given.docs = docs;
         given.scores = scores;
@@ -221,9 +215,29 @@ public final class TopHits {
             }
             undecided = equal;
         }
+        if (resume != null && undecided.size > 0) {
+            keepLaterTies(resume, undecided, all, kept);
+        }
         later.size = 0;
         kept.forEach(0, all.size, 0, place -> later.add(all, place));
         return later;
+    }
+
+    /** A scroll goes on in the midst of a tie. */
+    private void keepLaterTies(Paging.Resume last, Batch ties, Batch all, FixedBitSet kept) throws IOException {
+        long[] hashes = rank(orders.size(), ties);
+        int limit = TieOrder.hash(last.id());
+        for (int i = 0, place = 0; i < ties.size; i++) {
+            int doc = ties.docs[i];
+            if (hashes[i] > limit
+                    || (hashes[i] == limit
+                            && last.precedes(
+                                    index,
+                                    requireNonNull(segment).leaf().documents().id(doc)))) {
+                place = DocSet.gallop(all.docs, place, all.size, doc);
+                kept.set(place);
+            }
+        }
     }
 
     /**
@@ -300,7 +314,7 @@ public final class TopHits {
         return worstFirst.size() > wanted ? termBytesOf(worstFirst.remove()) : 0;
     }
 
-    private static long termBytesOf(Candidate hit) {
+    static long termBytesOf(Candidate hit) {
         long bytes = 0;
         for (Key key : hit.keys()) {
             bytes += key.termBytes();
@@ -309,7 +323,11 @@ public final class TopHits {
     }
 
     private int compare(Candidate one, Candidate other) {
-        for (int depth = 0; depth < levels.length; depth++) {
+        return compare(orders, one, other);
+    }
+
+    static int compare(List<SortOrder> orders, Candidate one, Candidate other) {
+        for (int depth = 0; depth <= orders.size(); depth++) {
             Key mine = one.keys().get(depth);
             Key theirs = other.keys().get(depth);
             int order = depth < orders.size() ? orders.get(depth).compare(mine, theirs) : mine.compareTo(theirs);
@@ -328,10 +346,12 @@ public final class TopHits {
         }
     }
 
-    public void absorb(TopHits other) {
-        other.worstFirst.forEach(this::keep);
+    @Override
+    public void absorb(HitCollector other) {
+        other.inOrder().forEach(this::keep);
     }
 
+    @Override
     public List<Candidate> inOrder() {
         return worstFirst.stream().sorted(this::compare).toList();
     }

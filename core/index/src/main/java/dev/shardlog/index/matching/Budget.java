@@ -13,6 +13,9 @@ public final class Budget {
     /** A step is visiting a document or reading a value. Counting them bounds the time without a clock. */
     private static final long MAX_STEPS = 200_000_000;
 
+    /** Making one automaton can take tens of milliseconds, and running it may read all of a field's terms. */
+    private static final int MAX_PATTERNS = 256;
+
     public final SourceFiltering filtering = new SourceFiltering();
 
     private final SearchMemory.Reservation memory;
@@ -22,6 +25,8 @@ public final class Budget {
     private final AtomicLong borrowedBytes = new AtomicLong();
     private final AtomicLong steps = new AtomicLong();
     private final AtomicLong buckets = new AtomicLong();
+    private int patterns;
+    private long detailSteps;
 
     public Budget(SearchMemory.Reservation memory, long mostAnswerBytes) {
         this.memory = memory;
@@ -33,6 +38,23 @@ public final class Budget {
         if (steps.addAndGet(work) > MAX_STEPS) {
             throw Failure.invalid("the aggregations read over " + MAX_STEPS
                     + " documents and values on one indexer, which is the limit");
+        }
+    }
+
+    /** Counts a wildcard or a regular expression. For the search's own thread. */
+    public void countPattern() {
+        if (++patterns > MAX_PATTERNS) {
+            throw Failure.invalid("a search may use wildcards and regular expressions at most " + MAX_PATTERNS
+                    + " times in one index, counting each field");
+        }
+    }
+
+    /** Counts the work of highlighting, explaining and suggesting. For the search's own thread. */
+    public void spendOnDetails(long work) {
+        detailSteps += work;
+        if (detailSteps > MAX_STEPS) {
+            throw Failure.invalid("highlights, explanations and suggestions take over " + MAX_STEPS
+                    + " steps on one indexer, which is the limit; ask for fewer hits or fields");
         }
     }
 
@@ -57,6 +79,7 @@ public final class Budget {
     }
 
     public void endIndex() {
+        patterns = 0;
         memory.add(-borrowedBytes.getAndSet(0));
     }
 

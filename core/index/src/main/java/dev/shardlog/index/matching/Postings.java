@@ -69,12 +69,12 @@ public final class Postings {
     }
 
     /** The documents that have it more than once, which are few for most terms. */
-    int[] repeated() {
+    public int[] repeated() {
         return repeated;
     }
 
     /** How often each of those has it. */
-    int[] frequencies() {
+    public int[] frequencies() {
         return frequencies;
     }
 

@@ -44,6 +44,10 @@ public record Wanted(boolean hasTerms, IOFunction<ColumnReader, Ranges> ranges) 
         });
     }
 
+    public static Wanted accepted(Predicate<BytesRef> wanted) {
+        return new Wanted(true, column -> among(column, 0, wanted));
+    }
+
     public static Wanted prefix(BytesRef prefix) {
         // No term in UTF-8 has this byte.
         byte[] beyond = Arrays.copyOf(BytesRef.deepCopyOf(prefix).bytes, prefix.length + 1);

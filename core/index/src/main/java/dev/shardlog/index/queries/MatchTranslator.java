@@ -6,6 +6,7 @@ import dev.shardlog.index.matching.DisMaxClause;
 import dev.shardlog.index.store.Analyzers;
 import dev.shardlog.query.queries.Match;
 import dev.shardlog.query.queries.Query;
+import dev.shardlog.query.queries.TermPrefix;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +18,17 @@ import org.apache.lucene.index.Term;
 final class MatchTranslator {
     private MatchTranslator() {}
 
-    static Clause translate(Translator translator, Match match, boolean scored) throws IOException {
+    /** @param unfinished whether the last word is a prefix */
+    static Clause translate(Translator translator, Match match, boolean unfinished, boolean scored) throws IOException {
         List<Clause> clauses = new ArrayList<>();
-        for (Analyzers.Word word : Analyzers.words(match.analysis(), match.text(), Query.MAX_CLAUSES + 1)) {
+        List<Analyzers.Word> words = Analyzers.words(match.analysis(), match.text(), Query.MAX_CLAUSES + 1);
+        for (Analyzers.Word word : words) {
+            if (unfinished && word.position() == words.getLast().position()) {
+                String path = match.fields().getFirst().path();
+                String prefix = translator.term(path, word.text(), false).text();
+                clauses.add(translator.translate(new TermPrefix(path, Query.Access.INDEX, prefix), scored));
+                continue;
+            }
             clauses.add(
                     match.fuzziness() != null
                             ? FuzzyTranslator.translate(

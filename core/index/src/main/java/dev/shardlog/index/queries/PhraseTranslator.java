@@ -19,7 +19,7 @@ import org.apache.lucene.search.similarities.Similarity;
 /** Translates a {@code match_phrase}. */
 final class PhraseTranslator {
     /** A phrase remembers the score of each match in a window. */
-    private static final int BYTES_PER_SCORE = 16;
+    static final int BYTES_PER_SCORE = 16;
 
     private PhraseTranslator() {}
 

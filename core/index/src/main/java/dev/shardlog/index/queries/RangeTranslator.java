@@ -4,10 +4,12 @@ import dev.shardlog.index.columns.Ranges;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.Wanted;
 import dev.shardlog.query.queries.NumberRange;
+import dev.shardlog.query.queries.PatternMatch;
 import dev.shardlog.query.queries.TermPrefix;
 import dev.shardlog.query.queries.TermRange;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
@@ -33,6 +35,15 @@ final class RangeTranslator {
                 range.access(),
                 Ranges.between(range.from(), range.to()),
                 () -> LongPoint.newRangeQuery(translator.scoped(range.path()), range.from(), range.to()));
+    }
+
+    static Clause translate(Translator translator, PatternMatch asked) {
+        AutomatonQuery query = Patterns.queryOf(translator.scoped(asked.path()), asked.pattern(), translator.budget());
+        return translator.values(
+                asked.path(),
+                asked.access(),
+                Wanted.accepted(Patterns.acceptorOf(query)),
+                () -> translator.spanning(query));
     }
 
     static Clause translate(Translator translator, TermPrefix asked) {

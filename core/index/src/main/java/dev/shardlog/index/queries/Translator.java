@@ -10,12 +10,15 @@ import dev.shardlog.index.matching.TermClause;
 import dev.shardlog.index.matching.ValueClause;
 import dev.shardlog.index.matching.Wanted;
 import dev.shardlog.index.matching.Window;
+import dev.shardlog.index.store.Analyzers;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.queries.Bool;
+import dev.shardlog.query.queries.BoolPrefix;
 import dev.shardlog.query.queries.Boost;
 import dev.shardlog.query.queries.ConstantScore;
 import dev.shardlog.query.queries.DisMax;
 import dev.shardlog.query.queries.Exists;
+import dev.shardlog.query.queries.FunctionScore;
 import dev.shardlog.query.queries.Fuzzy;
 import dev.shardlog.query.queries.Ids;
 import dev.shardlog.query.queries.Match;
@@ -24,9 +27,13 @@ import dev.shardlog.query.queries.MatchNone;
 import dev.shardlog.query.queries.MatchPhrase;
 import dev.shardlog.query.queries.NumberRange;
 import dev.shardlog.query.queries.Numbers;
+import dev.shardlog.query.queries.PatternMatch;
+import dev.shardlog.query.queries.PhrasePrefix;
 import dev.shardlog.query.queries.Query;
 import dev.shardlog.query.queries.Query.Access;
+import dev.shardlog.query.queries.QueryString;
 import dev.shardlog.query.queries.ScoredTerm;
+import dev.shardlog.query.queries.Slice;
 import dev.shardlog.query.queries.TermPrefix;
 import dev.shardlog.query.queries.TermRange;
 import dev.shardlog.query.queries.Terms;
@@ -85,7 +92,14 @@ public final class Translator {
             case Exists(String path) -> constant(ExistsTranslator.translate(this, scoped(path)), scored);
             case Fuzzy fuzzy -> FuzzyTranslator.translate(this, fuzzy.path(), fuzzy.term(), fuzzy.fuzziness(), scored);
             case Ids ids -> constant(TermsTranslator.translate(this, ids), scored);
-            case Match match -> MatchTranslator.translate(this, match, scored);
+            case Match match -> MatchTranslator.translate(this, match, false, scored);
+            case BoolPrefix(Match match) ->
+                MatchTranslator.translate(this, match, Analyzers.endsInWord(match.analysis(), match.text()), scored);
+            case FunctionScore functions -> FunctionTranslator.translate(this, functions, scored);
+            case PatternMatch pattern -> constant(RangeTranslator.translate(this, pattern), scored);
+            case PhrasePrefix phrase -> PhrasePrefixTranslator.translate(this, phrase, scored);
+            // It stays unread only where the index is not known yet, and so has no documents.
+            case QueryString() -> Clause.NOTHING;
             case MatchAll() -> constant(everything(), scored);
             case MatchNone() -> Clause.NOTHING;
             case MatchPhrase phrase -> PhraseTranslator.translate(this, phrase, scored);
@@ -93,9 +107,26 @@ public final class Translator {
             case Numbers numbers -> constant(TermsTranslator.translate(this, numbers), scored);
             case TermPrefix prefix -> constant(RangeTranslator.translate(this, prefix), scored);
             case ScoredTerm(String path, String term) -> termClause(term(path, term, scored), 1, scored);
+            case Slice slice ->
+                new ValueClause(
+                        Schema.TIE, Wanted.numbers(Ranges.between(slice.leastHash(), slice.greatestHash())), null);
             case TermRange range -> constant(RangeTranslator.translate(this, range), scored);
             case Terms terms -> constant(TermsTranslator.translate(this, terms), scored);
         };
+    }
+
+    /** Another for the same index, for queries that this one has counted against its limits already. */
+    public Translator fresh() {
+        return new Translator(index, vocabulary, budget, largestSegment);
+    }
+
+    /** About what it has cost so far, in words. */
+    public int weight() {
+        return 1 + words + 100 * fuzzyWords;
+    }
+
+    String index() {
+        return index;
     }
 
     Vocabulary vocabulary() {

@@ -15,6 +15,9 @@ public interface Vocabulary {
     /** The terms nearest to a word, nearest first. */
     List<Statistics.Spelling> spellings(Term word, Fuzziness fuzziness) throws IOException;
 
+    /** The first terms that start with a prefix, in their order. */
+    List<Statistics.Spelling> completions(Term prefix, int most) throws IOException;
+
     /** How many documents have a term. Every term that gives a score must be asked about. */
     long frequency(Term term) throws IOException;
 
@@ -29,6 +32,11 @@ public interface Vocabulary {
 
     /** What runs a query of Lucene's on a segment. */
     IndexSearcher searcherOf(LeafReader segment);
+
+    /** Names a question about completions, the same on every indexer. */
+    static String nameOf(Term prefix, int most) {
+        return "* " + most + " " + prefix.field().length() + " " + prefix;
+    }
 
     /** Names a question about spellings, the same on every indexer. */
     static String nameOf(Term word, Fuzziness fuzziness) {

@@ -13,6 +13,9 @@ import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.queries.MatchAll;
+import dev.shardlog.query.suggest.Lookup;
+import dev.shardlog.query.suggest.Words;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -72,6 +75,19 @@ public final class Finder {
             budget.endIndex();
         }
         return new IndexerMessages.Parts(parts, budget.answerBytes());
+    }
+
+    public List<Words> lookUp(List<View> partitions, List<Lookup> lookups, Budget budget) throws IOException {
+        List<SearchedSegment> segments = segmentsOf(
+                partitions,
+                Search.counting(lookups.stream()
+                        .map(lookup -> new Search.Scope(lookup.index(), new MatchAll(), null, List.of()))
+                        .toList()));
+        List<Words> found = new ArrayList<>();
+        for (Lookup lookup : lookups) {
+            found.add(new WordCounter(segments, lookup, budget).run());
+        }
+        return found;
     }
 
     /** Largest first: good hits that are found early rule out more, and threads that share them end together. */

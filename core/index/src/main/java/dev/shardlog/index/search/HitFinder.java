@@ -1,7 +1,9 @@
 package dev.shardlog.index.search;
 
 import dev.shardlog.index.aggregations.Matches;
+import dev.shardlog.index.details.HitDetailer;
 import dev.shardlog.index.hits.HitFetcher;
+import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.Matcher;
@@ -41,7 +43,11 @@ final class HitFinder {
                 (segment, sweep) -> sweep.run(segment));
         Sweep all = shares.getFirst();
         shares.subList(1, shares.size()).forEach(all::absorb);
-        List<SearchHit> hits = new HitFetcher(search.page(), search.fetch(), budget).fetch(all.hits());
+        List<TopHits.Candidate> chosen = all.hits();
+        List<SearchHit> hits = new HitFetcher(search.page(), search.fetch(), budget).fetch(chosen);
+        if (!scope.details().isEmpty()) {
+            hits = new HitDetailer(scope, translator, budget).add(0, chosen, hits);
+        }
 
         // The best score need not be among the first hits of another order.
         float bestScore = search.page().trackScores() && !search.page().isBestFirst()

@@ -3,12 +3,14 @@ package dev.shardlog.index.search;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.columns.Ranges;
+import dev.shardlog.index.matching.Postings;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.Wanted;
 import dev.shardlog.query.model.Statistics;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.Term;
@@ -49,6 +51,15 @@ final class LiveCounts {
             }
         });
         return frequency[0];
+    }
+
+    /** How often live documents have a term after the first time. */
+    static long repeats(SearchedSegment segment, Term term) throws IOException {
+        Postings postings = segment.postings(term);
+        return IntStream.range(0, postings.repeated().length)
+                .filter(place -> segment.leaf().live().get(postings.repeated()[place]))
+                .mapToLong(place -> postings.frequencies()[place] - 1)
+                .sum();
     }
 
     private static long liveAmong(SearchedSegment segment, DocSet docs) {

@@ -66,6 +66,16 @@ final class Scoring implements Vocabulary {
     }
 
     @Override
+    public List<Statistics.Spelling> completions(Term prefix, int most) throws IOException {
+        SortedSet<Statistics.Spelling> first =
+                new TreeSet<>(statistics.spellings().getOrDefault(Vocabulary.nameOf(prefix, most), List.of()));
+        if (since != null) {
+            first.addAll(since.completions(prefix, most));
+        }
+        return first.stream().limit(most).toList();
+    }
+
+    @Override
     public long frequency(Term term) throws IOException {
         return since == null || statistics.hasCounted(term.field(), term.text())
                 ? counted(term)

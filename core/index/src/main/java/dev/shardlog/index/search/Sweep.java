@@ -1,6 +1,7 @@
 package dev.shardlog.index.search;
 
 import dev.shardlog.index.aggregations.Matches;
+import dev.shardlog.index.hits.HitCollector;
 import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Clause;
@@ -27,7 +28,7 @@ final class Sweep {
     private final Search search;
     private final Clause query;
     private final @Nullable Clause postFilter;
-    private final TopHits top;
+    private final HitCollector top;
     private final Matches matches;
     private final Window window = WINDOWS.get();
     private final boolean scored;
@@ -42,7 +43,7 @@ final class Sweep {
         this.search = search;
         this.query = query;
         this.postFilter = postFilter;
-        this.top = new TopHits(index, search.page(), budget);
+        this.top = HitCollector.of(index, search.page(), budget);
         this.matches = new Matches(budget::borrow);
         this.scored = search.page().scored();
         this.scoresAll = scored && search.page().trackScores() && !search.page().isBestFirst();

@@ -34,7 +34,7 @@ final class TermCounter implements Vocabulary {
         TermCounter survey = new TermCounter(segments, budget);
         for (Search.Scope scope : search.needsStatistics() ? search.scopes() : List.<Search.Scope>of()) {
             Translator translator = new Translator(scope.index(), survey, budget, 0);
-            translator.translate(scope.query(), search.page().scored());
+            translator.translate(scope.query(), search.isScored());
             for (Query filter : scope.unscored().toList()) {
                 translator.translate(filter, false);
             }
@@ -61,6 +61,18 @@ final class TermCounter implements Vocabulary {
         }
         found.spellings().put(Vocabulary.nameOf(word, fuzziness), nearest);
         return nearest;
+    }
+
+    @Override
+    public List<Statistics.Spelling> completions(Term prefix, int most) throws IOException {
+        measure(prefix.field());
+        List<Statistics.Spelling> first = new ArrayList<>();
+        for (Term term : Completions.of(prefix, most, segments)) {
+            frequency(term);
+            first.add(new Statistics.Spelling(term.text(), 1));
+        }
+        found.spellings().put(Vocabulary.nameOf(prefix, most), first);
+        return first;
     }
 
     @Override

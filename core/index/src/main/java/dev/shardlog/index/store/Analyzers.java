@@ -10,6 +10,7 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 
 /** Lucene's side of {@link Analysis}. An analyser keeps nothing between texts but its threads' buffers. */
@@ -21,6 +22,11 @@ public final class Analyzers {
             StandardTokenizer words = new StandardTokenizer();
             return new TokenStreamComponents(words, new LowerCaseFilter(words));
         }
+
+        @Override
+        protected TokenStream normalize(String field, TokenStream word) {
+            return new LowerCaseFilter(word);
+        }
     };
 
     /** A word, and where it stands. Stop words leave gaps. */
@@ -28,11 +34,25 @@ public final class Analyzers {
 
     private Analyzers() {}
 
-    static Analyzer of(Analysis analysis) {
+    public static Analyzer of(Analysis analysis) {
         return switch (analysis) {
             case STANDARD -> STANDARD;
             case ENGLISH -> ENGLISH;
         };
+    }
+
+    /** Whether nothing follows the last word, not even a space or a stop word, so that it may be unfinished. */
+    public static boolean endsInWord(Analysis analysis, String text) throws IOException {
+        try (TokenStream tokens = of(analysis).tokenStream("", text)) {
+            OffsetAttribute place = tokens.addAttribute(OffsetAttribute.class);
+            tokens.reset();
+            int end = -1;
+            while (tokens.incrementToken()) {
+                end = place.endOffset();
+            }
+            tokens.end();
+            return end == place.endOffset();
+        }
     }
 
     /** Stops at {@code most} words. */

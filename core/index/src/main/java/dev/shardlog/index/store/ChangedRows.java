@@ -3,6 +3,8 @@ package dev.shardlog.index.store;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.sources.SourceFile;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,9 @@ final class ChangedRows {
     private int count;
     private long bytes;
 
+    /** Of all the rows that have ever been replaced or removed. */
+    private final AtomicLong replacedBytes = new AtomicLong();
+
     ChangedRows(int documents) {
         this.root = new Object[(documents >>> BELOW_ROOT) + 2];
     }
@@ -83,6 +88,7 @@ final class ChangedRows {
         if (node[index] instanceof byte[] old) {
             count--;
             bytes -= old.length + OVERHEAD_BYTES;
+            replacedBytes.setOpaque(replacedBytes.getPlain() + old.length + OVERHEAD_BYTES);
         }
         node[index] = row == null ? null : row.bytes();
         if (row != null) {
@@ -104,6 +110,14 @@ final class ChangedRows {
     Frozen freeze() {
         token = new Object();
         return new Frozen(root, count);
+    }
+
+    /** Tells any thread, later, the most that the present rows weigh which have been replaced by then. */
+    LongSupplier outdatedBytes() {
+        long all = bytes;
+        long before = replacedBytes.getPlain();
+        AtomicLong replaced = replacedBytes;
+        return () -> Math.min(all, replaced.getOpaque() - before);
     }
 
     int count() {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
@@ -58,7 +59,8 @@ public final class StoredSegment {
         this.setAside = setAsideIn(reader);
         ChangedRows rows = new ChangedRows(sources.documents());
         this.changed = rows;
-        this.columns = all.prepare(reader, () -> new Shown(sources, rows.freeze()));
+        long fileBytes = bytes;
+        this.columns = all.prepare(reader, () -> new Shown(sources, rows.freeze(), fileBytes, rows.outdatedBytes()));
     }
 
     private static @Nullable FixedBitSet setAsideIn(CodecReader reader) throws IOException {
@@ -84,7 +86,13 @@ public final class StoredSegment {
     }
 
     /** Its documents as one view shows them. */
-    private record Shown(SourceFile sources, ChangedRows.Frozen changed) implements SegmentDocuments {
+    private record Shown(SourceFile sources, ChangedRows.Frozen changed, long fileBytes, LongSupplier outdated)
+            implements SegmentDocuments {
+        @Override
+        public long outdatedBytes() {
+            return outdated.getAsLong();
+        }
+
         @Override
         public Document read(int doc) throws IOException {
             SourceFile.Entry entry = sources.newReader().entry(doc);

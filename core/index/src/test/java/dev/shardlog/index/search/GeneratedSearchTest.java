@@ -9,8 +9,11 @@ import dev.shardlog.index.columns.View;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SegmentWorkers;
 import dev.shardlog.index.store.Schema;
+import dev.shardlog.query.aggregations.BucketHits;
 import dev.shardlog.query.aggregations.Buckets;
 import dev.shardlog.query.aggregations.Buckets.Bucket;
+import dev.shardlog.query.aggregations.Distinct;
+import dev.shardlog.query.aggregations.Moments;
 import dev.shardlog.query.aggregations.Partial;
 import dev.shardlog.query.aggregations.Stats;
 import dev.shardlog.query.hits.FetchOptions;
@@ -199,6 +202,8 @@ class GeneratedSearchTest {
     private static List<?> shown(List<Partial> partials) {
         return partials.stream()
                 .map(partial -> switch (partial) {
+                    case BucketHits _, Distinct _, Moments _ ->
+                        throw new IllegalArgumentException("no search is generated with it");
                     case Stats(long count, double min, double max, double sum) ->
                         List.of(count, min, max, Math.round(sum * 100));
                     case Buckets(List<Bucket> buckets, long others, long error) ->

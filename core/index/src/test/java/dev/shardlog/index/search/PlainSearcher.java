@@ -20,10 +20,12 @@ import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.model.TieOrder;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.queries.Bool;
+import dev.shardlog.query.queries.BoolPrefix;
 import dev.shardlog.query.queries.Boost;
 import dev.shardlog.query.queries.ConstantScore;
 import dev.shardlog.query.queries.DisMax;
 import dev.shardlog.query.queries.Exists;
+import dev.shardlog.query.queries.FunctionScore;
 import dev.shardlog.query.queries.Fuzzy;
 import dev.shardlog.query.queries.Ids;
 import dev.shardlog.query.queries.Match;
@@ -32,8 +34,12 @@ import dev.shardlog.query.queries.MatchNone;
 import dev.shardlog.query.queries.MatchPhrase;
 import dev.shardlog.query.queries.NumberRange;
 import dev.shardlog.query.queries.Numbers;
+import dev.shardlog.query.queries.PatternMatch;
+import dev.shardlog.query.queries.PhrasePrefix;
 import dev.shardlog.query.queries.Query;
+import dev.shardlog.query.queries.QueryString;
 import dev.shardlog.query.queries.ScoredTerm;
+import dev.shardlog.query.queries.Slice;
 import dev.shardlog.query.queries.TermPrefix;
 import dev.shardlog.query.queries.TermRange;
 import dev.shardlog.query.queries.Terms;
@@ -143,6 +149,8 @@ final class PlainSearcher {
                         scoped(terms.path()),
                         terms.terms().stream().map(BytesRef::new).toList());
             case TermPrefix prefix -> new PrefixQuery(new Term(scoped(prefix.path()), prefix.prefix()));
+            case BoolPrefix _, FunctionScore _, PatternMatch _, PhrasePrefix _, QueryString _, Slice _ ->
+                throw new IllegalArgumentException("no search is generated with " + query);
             case TermRange range ->
                 TermRangeQuery.newStringRange(
                         scoped(range.path()),
@@ -218,6 +226,7 @@ final class PlainSearcher {
         return switch (level.by()) {
             case SCORE -> Key.ofReal(match.score());
             case ID -> Key.of(match.product().id());
+            case DOC -> Key.of(TieOrder.placeOf("shop", match.product().id()));
             case COLUMN -> {
                 List<Key> values = valuesOf(match.product(), level.column(), Key.of(level.missing()));
                 yield level.greatest() ? Collections.max(values) : Collections.min(values);
@@ -241,7 +250,7 @@ final class PlainSearcher {
                         .collect(Collectors.summarizingDouble(key -> column.valueOf(key.number())));
                 return new Stats(all.getCount(), all.getMin(), all.getMax(), all.getSum());
             }
-            case FilterAggregation(int slot) ->
+            case FilterAggregation(int slot, String _) ->
                 groups.put(Key.of(0), among(matches, scope.filters().get(slot)));
             case HistogramAggregation steps ->
                 matches.forEach(match -> valuesOf(match.product(), steps.column(), steps.missing()).stream()
@@ -279,6 +288,7 @@ final class PlainSearcher {
                         rest.stream().mapToLong(Bucket::documents).sum(),
                         rest.isEmpty() ? 0 : Math.max(1, rest.getFirst().documents()));
             }
+            default -> throw new IllegalArgumentException("no search is generated with " + aggregation);
         }
         return Buckets.of(groups.keySet().stream().map(whole).toList());
     }

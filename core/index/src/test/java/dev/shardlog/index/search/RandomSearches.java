@@ -207,7 +207,8 @@ final class RandomSearches {
                                 0,
                                 Statistic.COUNT)),
                         1 + random.nextInt(8),
-                        100);
+                        100,
+                        null);
         };
         boolean nests = depth > 0 && !(shape instanceof MetricAggregation) && random.nextInt(3) == 0;
         return new Aggregation("a", shape, nests ? some(2, () -> aggregation(depth - 1, filters)) : List.of());

@@ -2,16 +2,35 @@ package dev.shardlog.query.aggregations;
 
 import dev.shardlog.runtime.Failure;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** An aggregation that has been checked against the mappings, and those within each of its buckets. */
-public record Aggregation(String name, Shape shape, List<Aggregation> children) {
+/** An aggregation that has been checked against the mappings, and those within each of its buckets. Its {@code meta} is JSON for the reply. */
+public record Aggregation(
+        String name,
+        Shape shape,
+        List<Aggregation> children,
+        @Nullable String meta) {
     /** The most buckets of a reply, and of one indexer's part in it. */
     public static final int MAX_BUCKETS = 65_535;
 
+    public Aggregation(String name, Shape shape, List<Aggregation> children) {
+        this(name, shape, children, null);
+    }
+
     /** One kind of aggregation, with its options. */
     public sealed interface Shape
-            permits FilterAggregation, HistogramAggregation, MetricAggregation, RangeAggregation, TermsAggregation {
+            permits CardinalityAggregation,
+                    DateHistogramAggregation,
+                    ExtendedStatsAggregation,
+                    FilterAggregation,
+                    FiltersAggregation,
+                    GlobalAggregation,
+                    HistogramAggregation,
+                    MetricAggregation,
+                    RangeAggregation,
+                    TermsAggregation,
+                    TopHitsAggregation {
         /** What {@code typed_keys} puts before its name. */
         String type();
 

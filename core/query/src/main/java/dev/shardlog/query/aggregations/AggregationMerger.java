@@ -1,11 +1,13 @@
 package dev.shardlog.query.aggregations;
 
+import dev.shardlog.query.hits.HitWriter;
 import dev.shardlog.query.model.SearchMemory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** Adds up what the indexers found for the aggregations of one search, and words it. */
 public final class AggregationMerger {
@@ -19,12 +21,14 @@ public final class AggregationMerger {
     /** Writing a bucket is so much dearer than adding one up. */
     private static final int WRITING_TIMES = 4;
 
+    final HitWriter hits;
     private final boolean typedKeys;
     private final SearchMemory.Reservation memory;
     private int buckets;
     private boolean improvable;
 
-    public AggregationMerger(boolean typedKeys, SearchMemory.Reservation memory) {
+    public AggregationMerger(boolean typedKeys, HitWriter hits, SearchMemory.Reservation memory) {
+        this.hits = hits;
         this.memory = memory;
         this.typedKeys = typedKeys;
     }
@@ -48,9 +52,17 @@ public final class AggregationMerger {
             memory.add((type.equals("stats") ? STATS_BYTES : OBJECT_BYTES) + sumBytes);
             countText(aggregation.name());
             ObjectNode json = into.putObject((typedKeys ? type + "#" : "") + aggregation.name());
+            if (aggregation.meta() != null) {
+                countText(aggregation.meta());
+                json.putRawValue("meta", new RawValue(aggregation.meta()));
+            }
             aggregation.shape().merge(this, json, aggregation.children(), results);
             memory.add(-sumBytes);
         }
+    }
+
+    void countObjects(int count) {
+        memory.add((long) OBJECT_BYTES * count);
     }
 
     /** A string is shared, but each place where it is written takes its bytes, twice over. */

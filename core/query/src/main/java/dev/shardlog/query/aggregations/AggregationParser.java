@@ -1,8 +1,11 @@
 package dev.shardlog.query.aggregations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
 import dev.shardlog.runtime.Failure;
@@ -25,10 +28,26 @@ public final class AggregationParser {
     private final List<Mapping> mappings;
     private final List<JsonNode> filters = new ArrayList<>();
     private final List<String> columns = new ArrayList<>();
+    private final List<JsonNode> hitLists = new ArrayList<>();
+    private final long nowMillis;
     private int aggregations;
 
-    public AggregationParser(List<Mapping> mappings) {
+    public AggregationParser(List<Mapping> mappings, long nowMillis) {
         this.mappings = mappings;
+        this.nowMillis = nowMillis;
+    }
+
+    List<Mapping> mappings() {
+        return mappings;
+    }
+
+    long nowMillis() {
+        return nowMillis;
+    }
+
+    /** The options of the {@code top_hits} so far. */
+    public List<JsonNode> hitLists() {
+        return hitLists;
     }
 
     /** The queries of the {@code filter} aggregations so far, which each index reads in its own way. */
@@ -67,12 +86,19 @@ public final class AggregationParser {
         }
         Json.members(name, json);
         List<Aggregation> children = parseWithin(json, depth);
-        Map.Entry<String, JsonNode> only =
-                Json.onlyMember(name, Json.object().setAll((ObjectNode) json).without(KEYS));
+        Map.Entry<String, JsonNode> only = Json.onlyMember(
+                name, Json.object().setAll((ObjectNode) json).without(KEYS).without("meta"));
         String kind = only.getKey();
         JsonNode body = only.getValue();
         Aggregation.Shape shape = switch (kind) {
             case "filter" -> new FilterAggregation(slotFor(body));
+            case "filters" -> FiltersAggregation.parse(this, body);
+            case "cardinality" -> CardinalityAggregation.parse(this, body);
+            case "date_histogram" -> DateHistogramAggregation.parse(this, body, children);
+            case "extended_stats" -> ExtendedStatsAggregation.parse(this, body);
+            case "global" -> GlobalAggregation.parse(body, depth == 1);
+            case "missing" -> FilterAggregation.parseMissing(this, body);
+            case "top_hits" -> TopHitsAggregation.parse(this, body);
             case "histogram" -> HistogramAggregation.parse(this, body);
             case "min", "max", "avg", "sum" ->
                 MetricAggregation.parse(this, kind, body, Statistic.valueOf(kind.toUpperCase(Locale.ROOT)));
@@ -80,12 +106,17 @@ public final class AggregationParser {
             case "stats" -> MetricAggregation.parse(this, kind, body, null);
             case "terms" -> TermsAggregation.parse(this, body, children);
             case "value_count" -> MetricAggregation.parse(this, kind, body, Statistic.COUNT);
-            default -> throw Failure.invalid("aggregation [" + kind + "] is not supported");
+            default -> {
+                Unsupported.refuse("aggregation [" + kind + "] is not supported");
+                yield new FilterAggregation(0);
+            }
         };
         if (shape.mostBuckets() == 0 && !children.isEmpty()) {
             throw Failure.invalid("[" + name + "] is a [" + kind + "], which cannot hold other aggregations");
         }
-        return new Aggregation(name, shape, children);
+        boolean hasMeta =
+                json.has("meta") && !Json.members("meta", json.get("meta")).isEmpty();
+        return new Aggregation(name, shape, children, hasMeta ? new String(Json.write(json.get("meta")), UTF_8) : null);
     }
 
     /** Notes a query among the {@link #filters}, and returns its place there. */

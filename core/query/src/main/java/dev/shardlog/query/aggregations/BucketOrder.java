@@ -10,6 +10,8 @@ import tools.jackson.databind.JsonNode;
 
 /** One level of the order of terms. {@code child} and {@code statistic} count only for a metric. */
 public record BucketOrder(By by, boolean descending, int child, Statistic statistic) {
+    private static final int MAX_LEVELS = 8;
+
     public enum By {
         COUNT,
         KEY,
@@ -31,16 +33,29 @@ public record BucketOrder(By by, boolean descending, int child, Statistic statis
         return statistic.of((Stats) bucket.children().get(child));
     }
 
-    static BucketOrder parse(JsonNode json, List<Aggregation> children) {
+    /** Reads the {@code order} of an aggregation. */
+    static List<BucketOrder> parseAll(JsonNode body, List<Aggregation> children) {
+        List<JsonNode> levels = Json.elements(body.path("order"));
+        if (levels.size() > MAX_LEVELS) {
+            throw Failure.invalid("[order] may have at most " + MAX_LEVELS + " levels");
+        }
+        return levels.stream().map(level -> parse(level, children)).toList();
+    }
+
+    private static BucketOrder parse(JsonNode json, List<Aggregation> children) {
         Map.Entry<String, JsonNode> level = Json.onlyMember("order", json);
         String by = level.getKey();
         boolean descending = Json.choice(json, by, SortOrder.Direction.ASC) == SortOrder.Direction.DESC;
-        if (by.equals("_count") || by.equals("_key")) {
-            return new BucketOrder(by.equals("_key") ? By.KEY : By.COUNT, descending, 0, Statistic.COUNT);
+        if (by.equals("_count") || by.equals("_key") || by.equals("_term")) {
+            return new BucketOrder(by.equals("_count") ? By.COUNT : By.KEY, descending, 0, Statistic.COUNT);
         }
         for (int child = 0; child < children.size(); child++) {
+            String name = children.get(child).name();
+            if (children.get(child).shape() instanceof CardinalityAggregation
+                    && (by.equals(name) || by.equals(name + ".value"))) {
+                return new BucketOrder(By.METRIC, descending, child, Statistic.COUNT);
+            }
             if (children.get(child).shape() instanceof MetricAggregation metric) {
-                String name = children.get(child).name();
                 for (Statistic statistic : Statistic.values()) {
                     if (metric.statistic() == null
                             ? by.equals(name + "." + Json.label(statistic))

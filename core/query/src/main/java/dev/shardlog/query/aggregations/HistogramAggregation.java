@@ -1,6 +1,7 @@
 package dev.shardlog.query.aggregations;
 
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
@@ -61,7 +62,11 @@ public record HistogramAggregation(
                 "offset",
                 "min_doc_count",
                 "extended_bounds",
-                "keyed");
+                "keyed",
+                "order");
+        if (body.has("order") && !body.get("order").equals(Json.object().put("_key", "asc"))) {
+            Unsupported.refuse("[order] is not supported in [histogram], except by rising [_key]");
+        }
         SearchColumn column = parser.numbersOf("histogram", body, false);
         double interval = Json.number(body, "interval", 0);
         if (interval <= 0) {

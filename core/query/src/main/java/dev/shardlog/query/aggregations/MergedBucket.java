@@ -3,6 +3,7 @@ package dev.shardlog.query.aggregations;
 import dev.shardlog.query.aggregations.Buckets.Bucket;
 import dev.shardlog.query.model.Key;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,18 @@ final class MergedBucket {
     long knownError;
 
     final List<List<Partial>> children = new ArrayList<>();
+
+    /** It as a bucket whose children have the figures that an order asks for. */
+    Bucket forOrdering(Key key, List<BucketOrder> order, int count) {
+        List<Partial> figures = List.of();
+        for (BucketOrder level : order) {
+            if (level.by() == BucketOrder.By.METRIC) {
+                figures = figures.isEmpty() ? new ArrayList<>(Collections.nCopies(count, Stats.NOTHING)) : figures;
+                figures.set(level.child(), Stats.of(AggregationMerger.at(level.child(), children)));
+            }
+        }
+        return new Bucket(key, documents, figures);
+    }
 
     static Map<Key, MergedBucket> byKey(List<Partial> parts) {
         Map<Key, MergedBucket> sums = HashMap.newHashMap(

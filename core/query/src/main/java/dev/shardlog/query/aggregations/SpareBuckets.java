@@ -36,7 +36,8 @@ public final class SpareBuckets {
                         each.shape() instanceof TermsAggregation terms && terms.canAskForMore()
                                 ? terms.withCandidates(candidates.applyAsInt(terms))
                                 : each.shape(),
-                        with(each.children(), candidates)))
+                        with(each.children(), candidates),
+                        each.meta()))
                 .toList();
     }
 }

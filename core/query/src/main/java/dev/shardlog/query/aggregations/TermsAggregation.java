@@ -3,6 +3,7 @@ package dev.shardlog.query.aggregations;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.query.aggregations.Buckets.Bucket;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
@@ -12,7 +13,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -32,10 +32,10 @@ public record TermsAggregation(
         int minDocuments,
         List<BucketOrder> order,
         int candidates,
-        int thoroughCandidates)
+        int thoroughCandidates,
+        @Nullable TermFilter filter)
         implements Aggregation.Shape {
     private static final int THOROUGH_CANDIDATES = 20_000;
-    private static final int MAX_ORDERS = 8;
 
     /** Whether indexers keep their most frequent terms, so that the merged counts may be too low. */
     public boolean keepsCommonest() {
@@ -47,7 +47,7 @@ public record TermsAggregation(
     }
 
     TermsAggregation withCandidates(int count) {
-        return new TermsAggregation(column, missing, size, minDocuments, order, count, thoroughCandidates);
+        return new TermsAggregation(column, missing, size, minDocuments, order, count, thoroughCandidates, filter);
     }
 
     /** The order of buckets, as far as it is known without their children. */
@@ -67,19 +67,30 @@ public record TermsAggregation(
     }
 
     static TermsAggregation parse(AggregationParser parser, JsonNode body, List<Aggregation> children) {
-        Json.allow("terms", body, "field", "missing", "size", "shard_size", "min_doc_count", "order");
+        Json.allow(
+                "terms",
+                body,
+                "field",
+                "missing",
+                "size",
+                "shard_size",
+                "min_doc_count",
+                "order",
+                "shard_min_doc_count",
+                "show_term_doc_count_error",
+                "collect_mode",
+                "execution_hint",
+                "include",
+                "exclude");
+        Unsupported.unlessDefault(body, "shard_min_doc_count", "0");
+        Unsupported.unlessDefault(body, "show_term_doc_count_error", "false");
         SearchColumn column = parser.columnOf(body);
         int size = Json.count(body, "size", 10);
         if (size == 0) {
             throw Failure.invalid("[size] of [terms] must be at least 1");
         }
         int minDocuments = Json.count(body, "min_doc_count", 1);
-        List<BucketOrder> order = Json.elements(body.path("order")).stream()
-                .map(level -> BucketOrder.parse(level, children))
-                .toList();
-        if (order.size() > MAX_ORDERS) {
-            throw Failure.invalid("[order] may have at most " + MAX_ORDERS + " levels");
-        }
+        List<BucketOrder> order = BucketOrder.parseAll(body, children);
         BucketOrder first =
                 order.isEmpty() ? new BucketOrder(BucketOrder.By.COUNT, true, 0, Statistic.COUNT) : order.getFirst();
         // In any other order, no indexer can tell which of its buckets will be shown.
@@ -96,7 +107,8 @@ public record TermsAggregation(
                 minDocuments,
                 order.isEmpty() ? List.of(first) : order,
                 canChoose ? candidates : Integer.MAX_VALUE,
-                canChoose ? thorough : Integer.MAX_VALUE);
+                canChoose ? thorough : Integer.MAX_VALUE,
+                TermFilter.parse(column, body));
     }
 
     @Override
@@ -121,7 +133,7 @@ public record TermsAggregation(
         PriorityQueue<Bucket> first = new PriorityQueue<>(whole.reversed());
         sums.forEach((key, sum) -> {
             if (sum.documents >= minDocuments) {
-                Bucket bucket = forOrdering(key, sum, children.size());
+                Bucket bucket = sum.forOrdering(key, order, children.size());
                 if (first.size() < size) {
                     first.add(bucket);
                 } else if (!first.isEmpty() && whole.compare(bucket, first.element()) < 0) {
@@ -159,16 +171,5 @@ public record TermsAggregation(
         return error < bar
                 && sums.values().stream()
                         .allMatch(sum -> sum.knownError == error || sum.documents + error - sum.knownError < bar);
-    }
-
-    private static Bucket forOrdering(Key key, MergedBucket sum, int children) {
-        return new Bucket(
-                key,
-                sum.documents,
-                children == 0
-                        ? List.of()
-                        : IntStream.range(0, children)
-                                .<Partial>mapToObj(child -> Stats.of(AggregationMerger.at(child, sum.children)))
-                                .toList());
     }
 }

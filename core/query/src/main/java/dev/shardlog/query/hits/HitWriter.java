@@ -1,5 +1,7 @@
 package dev.shardlog.query.hits;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.documents.writes.Document;
@@ -20,23 +22,22 @@ public final class HitWriter {
     /** A hit's nodes, and their text. */
     private static final int HIT_BYTES = 768;
 
-    private final List<String> names;
     private final SearchMemory.Reservation memory;
     private final List<byte[]> sources = new ArrayList<>();
     private int sourceBytes;
 
-    /** @param names of the indexes, in the order of the search's scopes */
-    public HitWriter(List<String> names, SearchMemory.Reservation memory) {
-        this.names = names;
+    public HitWriter(SearchMemory.Reservation memory) {
         this.memory = memory;
     }
 
     /** Adds a hit to a list. Hits must be added in the order in which they stand in the reply. */
-    public void add(ArrayNode hits, int scope, SearchHit hit, Paging page, FetchOptions fetch) {
+    public void add(ArrayNode hits, String index, SearchHit hit, Paging page, FetchOptions fetch) {
         count(hit);
-        ObjectNode json = hits.addObject().put("_index", names.get(scope));
+        ObjectNode json = hits.addObject().put("_index", index);
         Document document = hit.document();
-        json.put("_id", document.id());
+        if (fetch.withId()) {
+            json.put("_id", document.id());
+        }
         if (fetch.withVersion()) {
             json.put("_version", document.version());
         }
@@ -50,6 +51,14 @@ public final class HitWriter {
         for (int level = 0; level < page.sort().size(); level++) {
             json.withArrayProperty("sort")
                     .add(page.sort().get(level).render(hit.sort().get(level)));
+        }
+        if (hit.details() != null) {
+            byte[] details = hit.details().getBytes(UTF_8);
+            memory.add(SearchMemory.parsedBytes(details));
+            json.setAll((ObjectNode) Json.read(details));
+        }
+        if (page.collapse() != null) {
+            page.collapse().write(json, hit);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BooleanNode;
 
@@ -20,6 +21,7 @@ import tools.jackson.databind.node.BooleanNode;
  * @param from how many of the first hits the reply leaves out
  * @param top how many of the first hits to find
  * @param countUpTo matches past this many need not be counted
+ * @param resume the hit that {@code after} is of, if those that tie with it and follow it are wanted
  */
 public record Paging(
         List<SortOrder> sort,
@@ -28,16 +30,36 @@ public record Paging(
         int top,
         int countUpTo,
         boolean withTotal,
-        boolean trackScores) {
+        boolean trackScores,
+        @Nullable Collapse collapse,
+        @Nullable Resume resume) {
+    /** The last hit of a scroll's page. */
+    public record Resume(String index, String id) {
+        /** Whether it comes before a hit that it ties with. */
+        public boolean precedes(String otherIndex, String otherId) {
+            return id.equals(otherId) ? index.compareTo(otherIndex) < 0 : TieOrder.compare(id, otherId) < 0;
+        }
+    }
     /** The members of a request that it reads. */
     public static final List<String> KEYS =
-            List.of("from", "size", "sort", "search_after", "track_total_hits", "track_scores");
+            List.of("from", "size", "sort", "search_after", "track_total_hits", "track_scores", "collapse");
 
     /** No hits, and an exact count. */
     public static final Paging COUNT = new Paging(List.of(), List.of(), 0, 0, Integer.MAX_VALUE, true, false);
 
     private static final int MAX_WINDOW = 10_000;
     private static final int DEFAULT_COUNT_UP_TO = 10_000;
+
+    public Paging(
+            List<SortOrder> sort,
+            List<Key> after,
+            int from,
+            int top,
+            int countUpTo,
+            boolean withTotal,
+            boolean trackScores) {
+        this(sort, after, from, top, countUpTo, withTotal, trackScores, null, null);
+    }
 
     public static Paging parse(List<Mapping> mappings, JsonNode json) {
         int from = Json.count(json, "from", 0);
@@ -58,7 +80,9 @@ public record Paging(
                 size == 0 ? 0 : from + size,
                 countUpTo,
                 !track.isBoolean() || track.booleanValue(),
-                Json.flag(json, "track_scores", false));
+                Json.flag(json, "track_scores", false),
+                json.has("collapse") ? Collapse.parse(mappings, json, sort) : null,
+                null);
     }
 
     private static List<Key> after(List<SortOrder> sort, JsonNode values, int from) {
@@ -72,12 +96,18 @@ public record Paging(
     }
 
     public Paging withTop(int hits) {
-        return new Paging(sort, after, from, hits, countUpTo, withTotal, trackScores);
+        return new Paging(sort, after, from, hits, countUpTo, withTotal, trackScores, collapse, resume);
+    }
+
+    /** The page that follows a hit with these keys. It counts nothing. */
+    public Paging resumed(List<Key> keys, Resume last) {
+        return new Paging(sort, keys, 0, top, 0, withTotal, trackScores, collapse, last);
     }
 
     /** The paths that it reads from columns. */
     public Stream<String> columns() {
-        return sort.stream().map(level -> level.column().path());
+        return Stream.concat(sort.stream(), Stream.ofNullable(collapse).map(Collapse::group))
+                .map(level -> level.column().path());
     }
 
     /** Whether hits get scores. */

@@ -7,6 +7,8 @@ import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.suggest.Lookup;
+import dev.shardlog.query.suggest.Words;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
@@ -78,8 +80,13 @@ public final class IndexerMessages {
      * @param token the name of the token whose share of the workers it uses
      * @param requestBytes about what the search itself takes, while it waits
      * @param answerBytes the most that the caller has room for
+     * @param lease names the pinned views to search, in place of the newest
      */
-    public record Asker(String token, long requestBytes, long answerBytes) {}
+    public record Asker(String token, long requestBytes, long answerBytes, PinMessages.@Nullable Lease lease) {
+        public Asker(String token, long requestBytes, long answerBytes) {
+            this(token, requestBytes, answerBytes, null);
+        }
+    }
 
     /** An answer that also tells how busy its indexer is for that token. */
     public interface WithLoad {
@@ -107,6 +114,15 @@ public final class IndexerMessages {
 
     @Compact
     public record Searched(Parts found, Load load) implements WithLoad {}
+
+    /** Counts the terms that suggestions are chosen from. */
+    @Compact
+    @WireName("indexer.look-up-words")
+    public record LookUpWords(List<Target> targets, List<Lookup> lookups, Asker asker, boolean evenIfLagging)
+            implements Request<LookedUp> {}
+
+    @Compact
+    public record LookedUp(List<Words> words, long bytes) {}
 
     /** @param bytes about what they take on the heap */
     public record Parts(List<Part> parts, long bytes) {}

@@ -6,6 +6,7 @@ import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ public record SortOrder(By by, SearchColumn column, boolean descending, boolean 
     public enum By {
         SCORE,
         ID,
+        DOC,
         COLUMN
     }
 
@@ -63,11 +65,13 @@ public record SortOrder(By by, SearchColumn column, boolean descending, boolean 
             SearchColumn column = new SearchColumn(path, score ? FieldType.FLOAT : FieldType.KEYWORD);
             return new SortOrder(score ? By.SCORE : By.ID, column, descending, false, 0);
         }
-        if (path.equals("_doc")
-                || path.equals("_script")
-                || path.equals("_geo_distance")
-                || path.equals("_shard_doc")) {
-            throw Failure.invalid("sorting by [" + path + "] is not supported");
+        if (List.of("_doc", "_shard_doc", "_script", "_geo_distance").contains(path)) {
+            if (path.endsWith("_doc")) {
+                Json.allow(path, options, "order");
+            } else {
+                Unsupported.refuse("sorting by [" + path + "] is not supported");
+            }
+            return new SortOrder(By.DOC, new SearchColumn(path, FieldType.LONG), descending, false, 0);
         }
         Json.allow("sort", options, "order", "mode", "missing", "unmapped_type");
         SearchColumn column = SearchColumn.find(mappings, path);

@@ -10,7 +10,21 @@ import dev.shardlog.runtime.Utf8Order;
  * on nothing else, so it is the same on every page and replica, after any merge or update, and in any layout.
  */
 public final class TieOrder {
+    /** With the hash they make 53, all that JavaScript keeps. */
+    private static final int LOW_BITS = 21;
+
     private TieOrder() {}
+
+    /** A document's sort value for {@code _doc}. It rises with the hash, and its low bits tell apart those that share one. */
+    public static long placeOf(String index, String id) {
+        long low = ((31L * index.hashCode() + id.hashCode()) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - LOW_BITS);
+        return (((long) hash(id) - Integer.MIN_VALUE) << LOW_BITS) | low;
+    }
+
+    /** The hash within a {@linkplain #placeOf place}. */
+    public static long hashAt(long place) {
+        return (place >> LOW_BITS) + Integer.MIN_VALUE;
+    }
 
     /** Takes an id in UTF-8. */
     public static int hash(byte[] bytes, int offset, int length) {

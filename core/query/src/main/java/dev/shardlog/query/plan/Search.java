@@ -1,7 +1,9 @@
 package dev.shardlog.query.plan;
 
 import dev.shardlog.query.aggregations.Aggregation;
+import dev.shardlog.query.aggregations.TopHitsAggregation;
 import dev.shardlog.query.hits.FetchOptions;
+import dev.shardlog.query.hits.HitDetails;
 import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.queries.Query;
 import java.util.List;
@@ -24,8 +26,17 @@ public record Search(
      *
      * @param postFilter narrows the hits, but not the aggregations
      * @param filters the queries of aggregations, by slot
+     * @param details for the search's hits, and then for those of each {@code top_hits}; empty if none has any
      */
-    public record Scope(String index, Query query, @Nullable Query postFilter, List<Query> filters) {
+    public record Scope(
+            String index, Query query, @Nullable Query postFilter, List<Query> filters, List<HitDetails> details) {
+        public Scope(String index, Query query, @Nullable Query postFilter, List<Query> filters) {
+            this(index, query, postFilter, filters, List.of());
+        }
+
+        public Scope withQuery(Query other) {
+            return new Scope(index, other, postFilter, filters, details);
+        }
         /** The queries that never give scores. */
         public Stream<Query> unscored() {
             return Stream.concat(Stream.ofNullable(postFilter), filters.stream());
@@ -36,14 +47,29 @@ public record Search(
         return new Search(scopes, Paging.COUNT, FetchOptions.IDS, List.of(), null);
     }
 
+    public boolean hasDetails() {
+        return !scopes.isEmpty() && !scopes.getFirst().details().isEmpty();
+    }
+
+    /** Whether anything needs the scores of its query. */
+    public boolean isScored() {
+        return page.scored()
+                || TopHitsAggregation.anyIsScored(aggregations)
+                || (hasDetails() && scopes.getFirst().details().stream().anyMatch(HitDetails::explain));
+    }
+
     public boolean needsStatistics() {
         return scopes.stream()
-                .anyMatch(scope -> scope.query().needsStatistics(page.scored())
+                .anyMatch(scope -> scope.query().needsStatistics(isScored())
                         || scope.unscored().anyMatch(query -> query.needsStatistics(false)));
     }
 
     public Search withTop(int hits, int sourcesFrom, int sourcesBelow) {
         return new Search(scopes, page.withTop(hits), fetch.between(sourcesFrom, sourcesBelow), aggregations, plan);
+    }
+
+    public Search withPage(Paging other) {
+        return new Search(scopes, other, fetch, aggregations, plan);
     }
 
     public Search withAggregations(List<Aggregation> others) {

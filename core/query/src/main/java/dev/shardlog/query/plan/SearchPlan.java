@@ -4,42 +4,55 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.aggregations.AggregationParser;
+import dev.shardlog.query.hits.HitDetails;
+import dev.shardlog.query.queries.FunctionScore;
 import dev.shardlog.query.queries.MatchAll;
+import dev.shardlog.query.queries.Query;
 import dev.shardlog.query.queries.QueryParser;
+import dev.shardlog.query.queries.QueryString;
+import dev.shardlog.query.queries.Slice;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * What a search was parsed from. A search is right only on documents that its mappings describe in full, so an indexer that knows
- * a newer mapping parses that index's queries again. Sorts and aggregations need one type on all indexers, so if one of their
- * fields has changed, the gateway must plan again. That can happen only twice to a field.
+ * What a search was parsed from. A search is right only on documents that its mappings describe in full, so an indexer that
+ * knows a newer mapping parses that index's queries again. Sorts and aggregations need one type on all indexers, so if one of
+ * their fields has changed, the gateway must plan again. That can happen only twice to a field.
  *
  * @param versions of the mappings, in the order of the search's scopes
  * @param queries the JSON that {@link #queriesOf} gave
  * @param columns the paths that it sorts or aggregates by
+ * @param nowMillis what its date math starts from
+ * @param unread whether it has a {@link QueryString}, so that every indexer parses it again
  */
-public record SearchPlan(long[] versions, byte[] queries, List<String> columns) {
+public record SearchPlan(long[] versions, byte[] queries, List<String> columns, long nowMillis, boolean unread) {
     /** The kind of the refusal of a search whose sorts or aggregations are outdated. */
     public static final Failure.Kind OUTDATED = Failure.Kind.CONFLICT;
 
     private static final String QUERY = "query";
     private static final String POST_FILTER = "post_filter";
+    private static final String SLICE = "slice";
+    private static final String MIN_SCORE = "min_score";
     private static final String FILTERS = "filters";
+    private static final String HIT_LISTS = "hit_lists";
 
-    /** The members of a request that hold its queries. */
-    public static final List<String> KEYS = List.of(QUERY, POST_FILTER);
+    /** The members of a request that each index reads in its own way. */
+    public static final List<String> KEYS = Stream.concat(
+                    Stream.of(QUERY, POST_FILTER, SLICE, MIN_SCORE), HitDetails.KEYS.stream())
+            .toList();
 
-    public static SearchPlan of(List<Mapping> mappings, JsonNode queries, List<String> columns) {
-        return new SearchPlan(mappings.stream().mapToLong(Mapping::version).toArray(), Json.write(queries), columns);
-    }
-
-    /** @param filters those of the request's aggregations */
-    public static JsonNode queriesOf(JsonNode request, List<JsonNode> filters) {
+    /** @param aggregations has read those of the request */
+    public static ObjectNode queriesOf(JsonNode request, AggregationParser aggregations) {
         ObjectNode queries = Json.object();
-        queries.putArray(FILTERS).addAll(filters);
+        queries.putArray(FILTERS).addAll(aggregations.filters());
+        aggregations
+                .hitLists()
+                .forEach(list -> queries.withArrayProperty(HIT_LISTS).add(list));
         for (String name : KEYS) {
             if (request.has(name)) {
                 queries.set(name, request.get(name));
@@ -49,21 +62,28 @@ public record SearchPlan(long[] versions, byte[] queries, List<String> columns) 
     }
 
     public static Search.Scope scopeOf(QueryParser parser, String index, JsonNode queries) {
+        Query query = queries.has(QUERY) ? parser.parse(queries.get(QUERY)) : new MatchAll();
+        if (queries.has(MIN_SCORE)) {
+            query = FunctionScore.atLeast(query, (float) Json.number(queries, MIN_SCORE, 0));
+        }
+        Query postFilter = queries.has(POST_FILTER) ? parser.parse(queries.get(POST_FILTER)) : null;
+        List<HitDetails> details = HitDetails.parse(parser, queries, Json.elements(queries.path(HIT_LISTS)));
         return new Search.Scope(
                 index,
-                queries.has(QUERY) ? parser.parse(queries.get(QUERY)) : new MatchAll(),
-                queries.has(POST_FILTER) ? parser.parse(queries.get(POST_FILTER)) : null,
-                queries.get(FILTERS).valueStream().map(parser::parse).toList());
+                queries.has(SLICE) ? Slice.narrow(query, queries.get(SLICE)) : query,
+                postFilter,
+                queries.get(FILTERS).valueStream().map(parser::parse).toList(),
+                details);
     }
 
     /** The search as this state's mappings would have made it. */
-    public Search update(Search search, Mappings mappings, ClusterState state) {
+    public Search update(Search search, Mappings mappings, ClusterState state, QueryString.Syntax syntax) {
         List<Search.Scope> scopes = new ArrayList<>(search.scopes());
         JsonNode json = null;
         for (int place = 0; place < versions.length; place++) {
             String index = scopes.get(place).index();
             Mapping mapping = mappings.find(state, index);
-            if (mapping == null || mapping.version() <= versions[place]) {
+            if (mapping == null || (!unread && mapping.version() <= versions[place])) {
                 continue;
             }
             for (String path : columns) {
@@ -72,7 +92,7 @@ public record SearchPlan(long[] versions, byte[] queries, List<String> columns) 
                 }
             }
             json = json != null ? json : Json.read(queries);
-            scopes.set(place, scopeOf(new QueryParser(mapping), index, json));
+            scopes.set(place, scopeOf(new QueryParser(mapping, nowMillis, syntax), index, json));
         }
         return json == null ? search : search.withScopes(scopes);
     }

@@ -1,6 +1,7 @@
 package dev.shardlog.query.queries;
 
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -9,7 +10,17 @@ import tools.jackson.databind.JsonNode;
 public record Bool(List<Query> must, List<Query> filter, List<Query> should, List<Query> mustNot, int minimumShould)
         implements Query {
     static Query parse(QueryParser parser, JsonNode body) {
-        Json.allow("bool", body, "must", "filter", "should", "must_not", "minimum_should_match", "boost");
+        Json.allow(
+                "bool",
+                body,
+                "must",
+                "filter",
+                "should",
+                "must_not",
+                "minimum_should_match",
+                "adjust_pure_negative",
+                "boost");
+        Unsupported.unlessDefault(body, "adjust_pure_negative", "true");
         List<Query> should = parser.parseAll(body.path("should"));
         return new Bool(
                 parser.parseAll(body.path("must")),

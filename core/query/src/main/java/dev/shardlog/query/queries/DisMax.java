@@ -14,7 +14,7 @@ public record DisMax(List<Query> queries, float tieBreaker) implements Query {
         return new DisMax(parser.parseAll(options.path("queries")), parseTieBreaker(options, 0));
     }
 
-    static float parseTieBreaker(JsonNode options, float otherwise) {
+    public static float parseTieBreaker(JsonNode options, float otherwise) {
         double share = Json.number(options, "tie_breaker", otherwise);
         if (share < 0 || share > 1) {
             throw Failure.invalid("[tie_breaker] must be from 0 to 1");

@@ -6,10 +6,12 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Values;
+import dev.shardlog.query.model.DateMath;
 import dev.shardlog.runtime.Failure;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -34,11 +36,33 @@ final class FieldQueries {
     private static final BigInteger GREATEST = BigInteger.valueOf(Long.MAX_VALUE);
 
     private final Mapping mapping;
+    private final long nowMillis;
     private int clauses;
     private int patterns;
 
-    FieldQueries(Mapping mapping) {
+    FieldQueries(Mapping mapping, long nowMillis) {
         this.mapping = mapping;
+        this.nowMillis = nowMillis;
+    }
+
+    Mapping mapping() {
+        return mapping;
+    }
+
+    /** Reads a date that may have date math. */
+    long millisOf(String path, String text, DateFormat format, boolean roundUp) {
+        return DateMath.millis(path, text, format, nowMillis, roundUp);
+    }
+
+    /** The same as text that any date field takes. The fraction keeps four digits from being read as a year. */
+    String plainDate(String path, String text, DateFormat format, boolean roundUp) {
+        return millisOf(path, text, format, roundUp) + ".0";
+    }
+
+    private String withoutMath(String path, Field field, String text, boolean roundUp) {
+        return field.type() == FieldType.DATE && DateMath.isIn(text)
+                ? plainDate(path, text, DateFormat.USUAL, roundUp)
+                : text;
     }
 
     int clauses() {
@@ -134,7 +158,7 @@ final class FieldQueries {
     }
 
     /** One for each form in which the field keeps numbers, unless it can have none in the range. */
-    private static List<NumberRange> ranges(
+    private List<NumberRange> ranges(
             String path, Field field, @Nullable String from, boolean withFrom, @Nullable String to, boolean withTo) {
         FieldType type = field.dynamicNumber() ? FieldType.LONG : field.type();
         List<NumberRange> ranges = new ArrayList<>(2);
@@ -142,8 +166,10 @@ final class FieldQueries {
                 ranges,
                 path,
                 field,
-                from == null ? LEAST : Values.bound(path, type, from, true, withFrom),
-                to == null ? GREATEST : Values.bound(path, type, to, false, withTo));
+                from == null
+                        ? LEAST
+                        : Values.bound(path, type, withoutMath(path, field, from, !withFrom), true, withFrom),
+                to == null ? GREATEST : Values.bound(path, type, withoutMath(path, field, to, withTo), false, withTo));
         if (field.equals(Field.DYNAMIC_DOUBLE)) {
             addRange(
                     ranges,
@@ -166,6 +192,11 @@ final class FieldQueries {
     Query prefix(String path, String prefix) {
         Field field = strings("[prefix]", path);
         return field == null ? new MatchNone() : new TermPrefix(path, accessTo(field), boundOf(path, field, prefix));
+    }
+
+    Query fitting(String path, TermPattern pattern) {
+        Field field = strings("a pattern", path);
+        return field == null ? new MatchNone() : new PatternMatch(path, accessTo(field), pattern);
     }
 
     Query fuzzy(String path, String term, Fuzziness fuzziness) {
@@ -201,6 +232,11 @@ final class FieldQueries {
 
     /** The paths that fit a pattern and can be searched, multi-fields included, in order. */
     List<String> matching(String pattern) {
+        return pathsOf(pattern).filter(path -> isSearchable(field(path))).toList();
+    }
+
+    /** The same, whether or not they can be searched. */
+    Stream<String> pathsOf(String pattern) {
         if (pattern.contains("*") && (++patterns > MAX_PATTERNS || pattern.length() > Mapping.MAX_PATH_CHARS)) {
             throw Failure.invalid("a query may have at most " + MAX_PATTERNS + " patterns for fields, of "
                     + Mapping.MAX_PATH_CHARS + " characters each");
@@ -211,10 +247,7 @@ final class FieldQueries {
                         .flatMap(entry -> Stream.concat(
                                 Stream.of(entry.getKey()),
                                 entry.getValue().fields().keySet().stream().map(name -> entry.getKey() + "." + name)));
-        return paths.filter(path -> Names.matches(pattern, path))
-                .filter(path -> isSearchable(field(path)))
-                .sorted()
-                .toList();
+        return paths.filter(path -> Names.matches(pattern, path)).sorted();
     }
 
     private static boolean isSearchable(@Nullable Field field) {

@@ -4,6 +4,7 @@ import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.function.Function;
@@ -29,6 +30,8 @@ record MatchOptions(
             "prefix_length",
             "max_expansions",
             "fuzzy_transpositions",
+            "fuzzy_rewrite",
+            "auto_generate_synonyms_phrase_query",
             "lenient");
 
     private static final int MAX_TEXT_CHARS = 32_766;
@@ -58,6 +61,8 @@ record MatchOptions(
             throw Failure.invalid("the text of a query is longer than " + MAX_TEXT_CHARS + " characters");
         }
         Fuzziness fuzziness = Fuzziness.parse(options, "fuzzy_transpositions");
+        Unsupported.unlessDefault(options, "fuzzy_rewrite", "top_terms_blended_" + fuzziness.maxExpansions());
+        Unsupported.unlessDefault(options, "auto_generate_synonyms_phrase_query", "true");
         return new MatchOptions(
                 options.path("query"),
                 text,

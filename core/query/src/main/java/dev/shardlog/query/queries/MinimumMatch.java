@@ -12,7 +12,7 @@ public record MinimumMatch(String rule) {
     private static final String AMOUNT = "-?[0-9]{1,4}%?";
     private static final Pattern RULE = Pattern.compile("%s|[0-9]{1,4}<%1$s( [0-9]{1,4}<%1$s){0,15}".formatted(AMOUNT));
 
-    static MinimumMatch parse(JsonNode options) {
+    public static MinimumMatch parse(JsonNode options) {
         if (!options.has("minimum_should_match")) {
             return NONE;
         }

@@ -18,7 +18,9 @@ final class MultiMatchParser {
         BEST_FIELDS,
         MOST_FIELDS,
         CROSS_FIELDS,
-        PHRASE
+        PHRASE,
+        PHRASE_PREFIX,
+        BOOL_PREFIX
     }
 
     private final FieldQueries fields;
@@ -32,10 +34,12 @@ final class MultiMatchParser {
         Type type = Json.choice(options, "type", Type.BEST_FIELDS);
         Map<String, Float> patterns = patternsOf(Json.scalars("fields", options.path("fields")));
         MatchOptions match = MatchOptions.parse(options, patterns.containsKey("*"));
-        if (match.fuzziness() != null && (type == Type.CROSS_FIELDS || type == Type.PHRASE)) {
+        if (match.fuzziness() != null
+                && (type == Type.CROSS_FIELDS || type == Type.PHRASE || type == Type.PHRASE_PREFIX)) {
             throw Failure.invalid("[fuzziness] is not supported with type [" + Json.label(type) + "]");
         }
-        float tieBreaker = DisMax.parseTieBreaker(options, type == Type.MOST_FIELDS ? 1 : 0);
+        float tieBreaker =
+                DisMax.parseTieBreaker(options, type == Type.MOST_FIELDS || type == Type.BOOL_PREFIX ? 1 : 0);
         List<Query> any = new ArrayList<>();
         Map<Analysis, List<Match.Weighted>> blended = new EnumMap<>(Analysis.class);
         boosts(patterns).forEach((path, boost) -> {
@@ -44,9 +48,13 @@ final class MultiMatchParser {
                 blended.computeIfAbsent(match.analysisOf(field), analysis -> new ArrayList<>())
                         .add(new Match.Weighted(path, boost));
             } else {
-                any.add(new Boost(
-                        type == Type.PHRASE ? MatchPhrase.on(fields, path, match) : Match.on(fields, path, match),
-                        boost));
+                Query one = switch (type) {
+                    case PHRASE -> MatchPhrase.on(fields, path, match);
+                    case PHRASE_PREFIX -> PhrasePrefix.on(fields, path, match, options);
+                    case BOOL_PREFIX -> BoolPrefix.on(fields, path, match);
+                    default -> Match.on(fields, path, match);
+                };
+                any.add(new Boost(one, boost));
             }
         });
         blended.forEach((analysis, group) -> any.add(
@@ -56,6 +64,11 @@ final class MultiMatchParser {
                                 Match.on(fields, group.getFirst().path(), match),
                                 group.getFirst().boost())));
         return new DisMax(any, tieBreaker);
+    }
+
+    /** The fields that a list stands for, with their boosts. */
+    Map<String, Float> fieldsOf(List<String> listed) {
+        return boosts(patternsOf(listed));
     }
 
     /** Reads fields such as {@code title^3} and {@code attributes.*}. Of one that is listed twice, the last boost stands. */

@@ -3,6 +3,11 @@ package dev.shardlog.query.queries;
 /** A query that has been checked against its index's mapping, so an indexer can run it without one. */
 public sealed interface Query
         permits Bool,
+                BoolPrefix,
+                FunctionScore,
+                PatternMatch,
+                PhrasePrefix,
+                QueryString,
                 Boost,
                 ConstantScore,
                 DisMax,
@@ -17,6 +22,7 @@ public sealed interface Query
                 Numbers,
                 TermPrefix,
                 ScoredTerm,
+                Slice,
                 TermRange,
                 Terms {
     /** The most clauses of one query, counting each word and each spelling that fuzziness finds. */

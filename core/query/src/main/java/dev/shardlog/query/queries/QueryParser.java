@@ -2,10 +2,16 @@ package dev.shardlog.query.queries;
 
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.Failure;
+import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Turns OpenSearch's query language into a {@link Query}, and refuses by name whatever it does not support. One parser
@@ -13,6 +19,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class QueryParser {
     private static final int MAX_DEPTH = 20;
+    private static final int MAX_WRAPPED_CHARS = 256 << 10;
 
     /** Reads a query of the form {@code {"KIND": {"PATH": OPTIONS}}}. */
     private interface OnField {
@@ -21,10 +28,43 @@ public final class QueryParser {
 
     private final FieldQueries fields;
 
+    private final QueryString.@Nullable Syntax syntax;
+    private final Map<String, Query> named = new LinkedHashMap<>();
+    private boolean leftUnread;
+    private int wrappedChars;
     private int depth;
 
-    public QueryParser(Mapping mapping) {
-        this.fields = new FieldQueries(mapping);
+    /**
+     * @param nowMillis what date math starts from
+     * @param syntax null to leave each {@link QueryString} unread
+     */
+    public QueryParser(Mapping mapping, long nowMillis, QueryString.@Nullable Syntax syntax) {
+        this.fields = new FieldQueries(mapping, nowMillis);
+        this.syntax = syntax;
+    }
+
+    public Mapping mapping() {
+        return fields.mapping();
+    }
+
+    /** The fields that names and patterns such as {@code title^3} and {@code attributes.*} stand for, with their boosts. */
+    public Map<String, Float> fieldsOf(List<String> listed) {
+        return new MultiMatchParser(fields).fieldsOf(listed);
+    }
+
+    /** The paths that fit a pattern, multi-fields included. */
+    public List<String> pathsOf(String pattern) {
+        return fields.pathsOf(pattern).toList();
+    }
+
+    /** The queries so far that have a {@code _name}. */
+    public Map<String, Query> named() {
+        return named;
+    }
+
+    /** Whether it has given a {@link QueryString}. */
+    public boolean hasLeftUnread() {
+        return leftUnread;
     }
 
     /** How many it has read so far. */
@@ -34,13 +74,45 @@ public final class QueryParser {
 
     public Query parse(JsonNode json) {
         fields.countClause();
-        if (++depth > MAX_DEPTH) {
+        if (depth == MAX_DEPTH) {
             throw Failure.invalid("a query may be at most " + MAX_DEPTH + " levels deep");
         }
         Map.Entry<String, JsonNode> only = Json.onlyMember("query", json);
         String kind = only.getKey();
-        JsonNode body = only.getValue();
-        Query query = switch (kind) {
+        depth++;
+        try {
+            // In the short form of a query on a field, a lone _name is that field.
+            return only.getValue().size() == 1
+                            && !kind.equals("bool")
+                            && !kind.equals("match_all")
+                            && !kind.equals("match_none")
+                    ? parse(kind, only.getValue())
+                    : naming(only.getValue(), body -> parse(kind, body));
+        } finally {
+            depth--;
+        }
+    }
+
+    /** Reads a query from its options without their {@code _name}, and notes it under that. */
+    private Query naming(JsonNode options, Function<JsonNode, Query> reader) {
+        if (!options.path("_name").isValueNode()) {
+            return reader.apply(options);
+        }
+        Query query = reader.apply(Json.object().setAll((ObjectNode) options).without("_name"));
+        named.put(Json.scalar("_name", options.get("_name")), query);
+        return query;
+    }
+
+    private Query parse(String kind, JsonNode body) {
+        return switch (kind) {
+            case "boosting" -> Boost.around(FunctionScore.parseBoosting(this, body), body);
+            case "function_score" -> Boost.around(FunctionScore.parse(this, fields, body), body);
+            case "match_bool_prefix" -> onField(kind, body, "query", BoolPrefix::parse);
+            case "match_phrase_prefix" -> onField(kind, body, "query", PhrasePrefix::parse);
+            case "query_string", "simple_query_string" -> Boost.around(parseString(kind, body), body);
+            case "regexp" -> onField(kind, body, "value", PatternMatch::parseRegexp);
+            case "wildcard" -> onField(kind, body, "value", PatternMatch::parseWildcard);
+            case "wrapper" -> parse(unwrap(body));
             case "bool" -> Boost.around(Bool.parse(this, body), body);
             case "constant_score" -> Boost.around(ConstantScore.parse(this, body), body);
             case "dis_max" -> Boost.around(DisMax.parse(this, body), body);
@@ -56,16 +128,40 @@ public final class QueryParser {
             case "range" -> onField(kind, body, "value", RangeParser::parse);
             case "term" -> onField(kind, body, "value", ScoredTerm::parse);
             case "terms" -> Boost.around(Terms.parse(fields, body), body);
-            default -> throw Failure.invalid("query [" + kind + "] is not supported");
+            default -> {
+                Unsupported.refuse("query [" + kind + "] is not supported");
+                yield new MatchNone();
+            }
         };
-        depth--;
-        return query;
+    }
+
+    private Query parseString(String kind, JsonNode options) {
+        boolean simple = kind.startsWith("simple");
+        QueryString.check(kind, simple, options);
+        leftUnread |= syntax == null;
+        return syntax == null ? new QueryString() : syntax.read(this, simple, options);
+    }
+
+    private JsonNode unwrap(JsonNode options) {
+        Json.allow("wrapper", options, "query");
+        String text = Json.scalar("query", options.path("query"));
+        wrappedChars += text.length();
+        if (wrappedChars > MAX_WRAPPED_CHARS) {
+            throw Failure.invalid(
+                    "the [wrapper] queries of a search may have at most " + MAX_WRAPPED_CHARS + " characters");
+        }
+        try {
+            return Json.read(Base64.getDecoder().decode(text));
+        } catch (IllegalArgumentException malformed) {
+            throw Failure.invalid("[wrapper] needs a [query] in Base64");
+        }
     }
 
     private Query onField(String kind, JsonNode body, String shortFor, OnField parser) {
         Map.Entry<String, JsonNode> clause = Json.onlyMember(kind, body);
-        JsonNode options = Json.longForm(clause.getValue(), shortFor);
-        return Boost.around(parser.parse(fields, clause.getKey(), options), options);
+        return naming(
+                Json.longForm(clause.getValue(), shortFor),
+                options -> Boost.around(parser.parse(fields, clause.getKey(), options), options));
     }
 
     /** A list of queries, or a lone one. */

@@ -1,7 +1,13 @@
 package dev.shardlog.query.queries;
 
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.values.DateFormat;
+import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.Failure;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -10,21 +16,42 @@ final class RangeParser {
     private RangeParser() {}
 
     static Query parse(FieldQueries fields, String path, JsonNode options) {
-        Json.allow("range", options, "gt", "gte", "lt", "lte", "boost");
-        return fields.between(
-                path,
-                end(fields, path, options, "gt", "gte"),
-                !options.hasNonNull("gt"),
-                end(fields, path, options, "lt", "lte"),
-                !options.hasNonNull("lt"));
+        Json.allow(
+                "range",
+                options,
+                "gt",
+                "gte",
+                "lt",
+                "lte",
+                "from",
+                "to",
+                "include_lower",
+                "include_upper",
+                "format",
+                "time_zone",
+                "relation",
+                "boost");
+        Unsupported.unlessDefault(options, "relation", "intersects");
+        String from = end(fields, path, options, "gt", "gte", "from");
+        String to = end(fields, path, options, "lt", "lte", "to");
+        boolean withFrom = !options.hasNonNull("gt") && Json.flag(options, "include_lower", true);
+        boolean withTo = !options.hasNonNull("lt") && Json.flag(options, "include_upper", true);
+        if (options.hasNonNull("format") || options.hasNonNull("time_zone")) {
+            DateFormat format = DateFormat.parse(options);
+            Field field = fields.leaf(path);
+            if (field != null && field.type() == FieldType.DATE) {
+                from = from == null ? null : fields.plainDate(path, from, format, !withFrom);
+                to = to == null ? null : fields.plainDate(path, to, format, withTo);
+            }
+        }
+        return fields.between(path, from, withFrom, to, withTo);
     }
 
-    private static @Nullable String end(
-            FieldQueries fields, String path, JsonNode options, String open, String closed) {
-        if (options.hasNonNull(open) && options.hasNonNull(closed)) {
-            throw Failure.invalid("[range] takes [" + open + "] or [" + closed + "], not both");
+    private static @Nullable String end(FieldQueries fields, String path, JsonNode options, String... names) {
+        List<String> given = Stream.of(names).filter(options::hasNonNull).toList();
+        if (given.size() > 1) {
+            throw Failure.invalid("[range] takes [" + given.get(0) + "] or [" + given.get(1) + "], not both");
         }
-        String name = options.hasNonNull(open) ? open : closed;
-        return options.hasNonNull(name) ? fields.textOf(path, name, options.get(name)) : null;
+        return given.isEmpty() ? null : fields.textOf(path, given.getFirst(), options.get(given.getFirst()));
     }
 }

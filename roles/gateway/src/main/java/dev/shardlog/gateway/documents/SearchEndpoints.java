@@ -10,6 +10,7 @@ import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.Searching;
 import dev.shardlog.query.messages.Bugs;
@@ -42,12 +43,14 @@ public final class SearchEndpoints {
     private record Item(String indexes, SearchParameters parameters, byte[] body) {}
 
     private final Loop loop;
+    private final SearchClient client;
     private final Searching searching;
     private final Offload offload;
 
-    public SearchEndpoints(Loop loop, Searching searching, Offload offload) {
+    public SearchEndpoints(Loop loop, SearchClient client, Offload offload) {
         this.loop = loop;
-        this.searching = searching;
+        this.client = client;
+        this.searching = client.searching();
         this.offload = offload;
     }
 
@@ -64,13 +67,24 @@ public final class SearchEndpoints {
                     admission.guarding(this::count),
                     SearchParameters.FOR_COUNT.toArray(String[]::new));
             routes.addWithBody(
-                    READ, prefix + "/_msearch", admission.guarding(this::multiSearch), "typed_keys", "search_type");
+                    READ,
+                    prefix + "/_msearch",
+                    admission.guarding(this::multiSearch),
+                    SearchParameters.FOR_ANY_SEARCH.toArray(String[]::new));
         }
+        new ScrollEndpoints(client).addTo(routes, admission);
     }
 
     private CompletableFuture<Reply> search(ApiCall call) {
-        return Replies.of(searching.search(
-                call.indexes(), new SearchParameters(call.query(), call.caller().name()), call.body()));
+        SearchParameters parameters =
+                new SearchParameters(call.query(), call.caller().name());
+        if (call.query().containsKey("scroll")) {
+            return Replies.of(client.scrolling().start(call.indexes(), parameters, call.body()));
+        }
+        return Replies.of(
+                call.optional("index") == null
+                        ? client.pointsInTime().search(parameters, call.body())
+                        : searching.search(call.indexes(), parameters, call.body()));
     }
 
     private CompletableFuture<Reply> count(ApiCall call) {
@@ -140,11 +154,14 @@ public final class SearchEndpoints {
             List<JsonNode> values = member.getValue().isArray()
                     ? member.getValue().valueStream().toList()
                     : List.of(member.getValue());
-            if (!List.of("index", "preference", "search_type").contains(member.getKey())
-                    || !values.stream().allMatch(JsonNode::isString)) {
+            boolean fits = member.getKey().equals("index")
+                    ? values.stream().allMatch(JsonNode::isString)
+                    : SearchParameters.FOR_ANY_SEARCH.contains(member.getKey())
+                            && values.stream().allMatch(value -> value.isString() || value.isBoolean());
+            if (!fits) {
                 throw Failure.invalid(
                         "[" + member.getKey()
-                                + "] is not supported in a header of _msearch, which takes [index], [preference] and [search_type] as strings");
+                                + "] is not supported in a header of _msearch, which takes [index] and the parameters of its URL, as strings");
             }
             String text = values.stream().map(JsonNode::asString).collect(Collectors.joining(","));
             if (member.getKey().equals("index")) {

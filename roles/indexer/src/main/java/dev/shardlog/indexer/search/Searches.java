@@ -6,19 +6,27 @@ import dev.shardlog.index.matching.SegmentWorkers;
 import dev.shardlog.index.queries.Translator;
 import dev.shardlog.index.search.Finder;
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.Schema;
+import dev.shardlog.index.syntax.StringSyntax;
 import dev.shardlog.indexer.replica.FileGuard;
 import dev.shardlog.indexer.replica.Replica;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.query.messages.Bugs;
 import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.plan.SearchPlan;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.lucene.search.FuzzyTermsEnum;
@@ -41,11 +49,14 @@ public final class Searches {
     private final SearchWorkers workers;
     private final Finder finder;
     private final SearchMemory memory;
+    private final Pins pins;
 
     public Searches(IndexerContext around, SearchWorkers workers, SearchMemory memory) {
         this.around = around;
         this.memory = memory;
         this.workers = workers;
+        this.pins =
+                new Pins(around.name(), around.loop(), memory, around.tuning().searchBytes() / 2);
         this.finder = new Finder(
                 new SegmentWorkers(workers::offer, Math.max(1, workers.count() - 1), DOCUMENTS_PER_THREAD), 0);
     }
@@ -55,10 +66,43 @@ public final class Searches {
         finder.resize(bytes);
     }
 
+    public Pins pins() {
+        return pins;
+    }
+
+    public CompletableFuture<PinMessages.Holder> pin(PinMessages.Open asked, List<Replica> replicas) {
+        Pin pin = pins.begin(asked.token(), asked.key());
+        Set<String> indexes = Set.copyOf(asked.indexes());
+        List<FileGuard> guards = replicas.stream().map(Replica::guard).toList();
+        Map<Integer, Pin.Held> views = new TreeMap<>();
+        return FileGuard.run(workers.of(asked.token()), guards, () -> {
+                    for (int i = 0; i < guards.size(); i++) {
+                        try (View view = guards.get(i).store().acquire()) {
+                            View detached =
+                                    view.detach(field -> indexes.contains(Schema.indexOf(field)), pin.memory::add);
+                            views.put(asked.targets().get(i).partition(), new Pin.Held(detached, guards.get(i)));
+                        }
+                    }
+                    return Done.DONE;
+                })
+                .handle((done, error) -> {
+                    if (error != null) {
+                        views.values().forEach(held -> held.view().close());
+                        throw Bugs.contain("opening a scroll", error);
+                    }
+                    pins.hold(asked.key(), pin, views);
+                    return new PinMessages.Holder(around.name(), asked.targets());
+                });
+    }
+
     /** @param replicas gives them once they can answer */
     public CompletableFuture<IndexerMessages.Surveyed> survey(
             IndexerMessages.SurveyPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
-        return run(asked.asker(), replicas, (views, budget) -> finder.survey(views, updated(asked.search()), budget))
+        return run(
+                        asked.asker(),
+                        asked.targets(),
+                        replicas,
+                        (views, budget) -> finder.survey(views, updated(asked.search()), budget))
                 .thenApply(counted -> new IndexerMessages.Surveyed(
                         counted, workers.loadOf(asked.asker().token())));
     }
@@ -67,10 +111,27 @@ public final class Searches {
             IndexerMessages.SearchPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
         return run(
                         asked.asker(),
+                        asked.targets(),
                         replicas,
                         (views, budget) -> finder.search(views, updated(asked.search()), asked.statistics(), budget))
                 .thenApply(found -> new IndexerMessages.Searched(
                         found, workers.loadOf(asked.asker().token())));
+    }
+
+    public CompletableFuture<IndexerMessages.LookedUp> lookUp(
+            IndexerMessages.LookUpWords asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
+        return run(
+                        asked.asker(),
+                        asked.targets(),
+                        replicas,
+                        (views, budget) -> new IndexerMessages.LookedUp(
+                                finder.lookUp(views, asked.lookups(), budget), budget.answerBytes()))
+                .thenApply(found -> {
+                    asked.lookups()
+                            .forEach(lookup -> around.mappings()
+                                    .requireNotDropped(around.metadata().state(), lookup.index()));
+                    return found;
+                });
     }
 
     /** Call with the views in hand. Only then is this node's state sure to have all their fields. */
@@ -78,14 +139,20 @@ public final class Searches {
         SearchPlan plan = search.plan();
         return plan == null
                 ? search
-                : plan.update(search, around.mappings(), around.metadata().state());
+                : plan.update(search, around.mappings(), around.metadata().state(), StringSyntax::read);
     }
 
     private <T> CompletableFuture<T> run(
-            IndexerMessages.Asker asker, Supplier<CompletableFuture<List<Replica>>> replicas, Job<T> job) {
+            IndexerMessages.Asker asker,
+            List<IndexerMessages.Target> targets,
+            Supplier<CompletableFuture<List<Replica>>> replicas,
+            Job<T> job) {
         return memory.during(reserved -> {
                     reserved.add(asker.requestBytes());
                     Budget budget = new Budget(reserved, asker.answerBytes());
+                    if (asker.lease() != null) {
+                        return runPinned(pins.use(asker.token(), asker.lease()), targets, job, budget);
+                    }
                     return replicas.get().thenCompose(ready -> {
                         List<IndexStore> stores =
                                 ready.stream().map(Replica::store).toList();
@@ -98,6 +165,20 @@ public final class Searches {
                 .exceptionally(error -> {
                     throw Bugs.contain("a search", error);
                 });
+    }
+
+    private <T> CompletableFuture<T> runPinned(
+            Pin pin, List<IndexerMessages.Target> targets, Job<T> job, Budget budget) {
+        List<Pin.Held> held = targets.stream()
+                .map(target -> Optional.ofNullable(pin.partitions.get(target.partition()))
+                        .orElseThrow(PinMessages::missing))
+                .toList();
+        List<View> views = held.stream().map(each -> each.view().retain()).toList();
+        return FileGuard.run(
+                        workers.of(pin.token),
+                        held.stream().map(Pin.Held::guard).toList(),
+                        () -> refusing(job, views, budget))
+                .whenComplete((result, error) -> views.forEach(View::close));
     }
 
     private static <T> T runOn(List<IndexStore> stores, Job<T> job, Budget budget) throws IOException {

@@ -62,6 +62,24 @@ record Catalog(JsonNode properties, Map<String, ObjectNode> documents) {
         return new Catalog(Api.JSON.readTree(GENERATED), documents);
     }
 
+    /** Adds fields to collapse by, which never have several values, and a text of many sentences. */
+    Catalog withLines(RandomGenerator random) {
+        ObjectNode more = (ObjectNode) properties.deepCopy();
+        Map.of("line", "keyword", "series", "integer", "story", "text")
+                .forEach((name, type) -> more.putObject(name).put("type", type));
+        for (ObjectNode product : documents.values()) {
+            if (random.nextInt(10) > 0) {
+                product.put("line", "line" + skewed(random, 60)).put("series", skewed(random, 200));
+            }
+            product.put(
+                    "story",
+                    Stream.generate(() -> "A " + text(random, 30) + ".")
+                            .limit(random.nextInt(1, 7))
+                            .collect(Collectors.joining(" ")));
+        }
+        return new Catalog(more, documents);
+    }
+
     /** Every field is sometimes absent, null or an array. */
     static ObjectNode product(RandomGenerator random) {
         Map<String, Supplier<Object>> fields = new LinkedHashMap<>();

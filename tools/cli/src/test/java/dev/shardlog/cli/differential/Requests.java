@@ -16,11 +16,11 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Makes random searches of any index. It takes the fields from the mapping, and the values from the documents. */
-final class Requests {
+class Requests {
     /** Of aggregations. */
     private static final int DEPTH = 3;
 
-    private final RandomGenerator random;
+    final RandomGenerator random;
     private final List<ObjectNode> documents;
     private final Map<String, JsonNode> fields = new TreeMap<>();
 
@@ -261,14 +261,14 @@ final class Requests {
                 && fields.get(path).get("type").asString().matches(types);
     }
 
-    private String field(String types) {
+    String field(String types) {
         return pick(fields.keySet().stream()
                 .filter(path -> isA(path, types)
                         && (!isA(path, "text") || fields.get(path).path("index").asBoolean(true)))
                 .toList());
     }
 
-    private String column(String types) {
+    String column(String types) {
         return pick(fields.keySet().stream()
                 .filter(path -> isA(path, types)
                         && !isA(path, "text")
@@ -277,7 +277,7 @@ final class Requests {
     }
 
     /** A value that some document has there. */
-    private JsonNode value(String path) {
+    JsonNode value(String path) {
         if (!fields.containsKey(path)) {
             return Api.JSON.valueToTree("nothing");
         }
@@ -293,19 +293,19 @@ final class Requests {
         }
     }
 
-    private JsonNode term(String path) {
+    JsonNode term(String path) {
         return isA(path, "text")
                 ? Api.JSON.valueToTree(words(path).split(" ", -1)[0].toLowerCase(Locale.ROOT))
                 : value(path);
     }
 
-    private String words(String path) {
+    String words(String path) {
         List<String> words = List.of(value(path).asString().strip().split("\\s+"));
         int from = random.nextInt(words.size());
         return String.join(" ", words.subList(from, Math.min(words.size(), from + random.nextInt(1, 5))));
     }
 
-    private static String start(String text, int characters) {
+    static String start(String text, int characters) {
         return new String(text.codePoints().toArray(), 0, Math.min(characters, text.codePointCount(0, text.length())));
     }
 
@@ -321,18 +321,18 @@ final class Requests {
         return new String(letters, 0, letters.length);
     }
 
-    private void maybe(int oneIn, ObjectNode object, String name, Supplier<Object> value) {
+    void maybe(int oneIn, ObjectNode object, String name, Supplier<Object> value) {
         if (random.nextInt(oneIn) == 0) {
             object.set(name, Api.JSON.valueToTree(value.get()));
         }
     }
 
-    private <T> List<T> some(int most, Supplier<T> element) {
+    <T> List<T> some(int most, Supplier<T> element) {
         return Stream.generate(element).limit(random.nextInt(1, most + 1)).toList();
     }
 
     @SafeVarargs
-    private <T> T one(T... choices) {
+    final <T> T one(T... choices) {
         return choices[random.nextInt(choices.length)];
     }
 

@@ -68,6 +68,45 @@ class SearchDifferentialTest {
     }
 
     @Test
+    void generatedStorefrontSearchesAgreeAfterChangesInPlace(Servers servers) {
+        RandomGenerator random = new Random(SEED);
+        Catalog catalog = Catalog.generate(random, 1000).withLines(random);
+        servers.load("storefront", catalog);
+        // Only shardlog's copy has had other values.
+        for (boolean restores : List.of(false, true)) {
+            servers.write(
+                    "storefront",
+                    catalog.documents().entrySet().stream()
+                            .limit(300)
+                            .map(entry -> Write.upsert(
+                                    "storefront",
+                                    entry.getKey(),
+                                    (restores
+                                                    ? entry.getValue()
+                                                    : entry.getValue()
+                                                            .deepCopy()
+                                                            .put("price", 9999)
+                                                            .put("line", "gone")
+                                                            .put("brand", "Brand 1x"))
+                                            .toString()))
+                            .toList());
+        }
+        Twins twins = servers.twins();
+        StorefrontRequests requests = new StorefrontRequests(random, mappingOf(twins, "storefront"), catalog);
+        for (int i = 0; i < SEARCHES / 2; i++) {
+            twins.send(
+                    "POST",
+                    "/storefront/_search?typed_keys=" + (i % 2 == 0),
+                    requests.search().toString());
+            // Unless it has to count, OpenSearch can miss matches of a range within these.
+            twins.search(
+                    "/storefront/_search",
+                    object("query", requests.scored(), "track_total_hits", true, "_source", false));
+        }
+        twins.assertAgreed();
+    }
+
+    @Test
     void searchesOfSeveralIndexesAgree(Servers servers) {
         Catalog catalog = Catalog.generate(new Random(SEED), 300);
         servers.load("several-a", catalog);
@@ -87,9 +126,10 @@ class SearchDifferentialTest {
 
     /** Each file has requests to an index of its name. */
     @ParameterizedTest
-    @ValueSource(strings = {"edges", "spellings"})
+    @ValueSource(strings = {"edges", "spellings", "defaults", "queries", "facets", "hits"})
     void theEdgesOfTheApiAgree(String name, Servers servers) throws IOException {
-        servers.load(name, Catalog.generate(new Random(1), 200));
+        Catalog catalog = Catalog.generate(new Random(1), 200);
+        servers.load(name, name.equals("hits") ? catalog.withLines(new Random(1)) : catalog);
         Twins twins = servers.twins();
         try (InputStream file = requireNonNull(getClass().getResourceAsStream(name + ".txt"))) {
             new String(file.readAllBytes(), UTF_8)
@@ -97,7 +137,14 @@ class SearchDifferentialTest {
                     .filter(line -> !line.isBlank() && !line.startsWith("#"))
                     .forEach(line -> {
                         String[] parts = (line + " ").split(" ", 3);
-                        twins.send(parts[0], parts[1], parts[2].strip().replace("\\n", "\n"));
+                        if (parts[0].equals("QUERY")) {
+                            twins.send(
+                                    "POST",
+                                    parts[1] + "?size=300&sort=_id&track_scores=true&_source=false",
+                                    "{\"query\":" + parts[2] + "}");
+                        } else {
+                            twins.send(parts[0], parts[1], parts[2].strip().replace("\\n", "\n"));
+                        }
                     });
         }
         twins.assertAgreed();

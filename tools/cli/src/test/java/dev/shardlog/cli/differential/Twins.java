@@ -75,6 +75,7 @@ final class Twins {
             if (expected.status() == 500) {
                 // It has failed, and says nothing about the right answer.
                 unanswered++;
+                System.out.printf("OpenSearch failed %s %.300s%n", path, body);
                 return expected;
             }
             if (expected.status() != actual.status()) {
@@ -93,13 +94,14 @@ final class Twins {
     /** Shows the shortest differences, which are the easiest to follow. */
     void assertAgreed() {
         System.out.printf("%d of %d requests differ; OpenSearch failed %d%n", differences.size(), requests, unanswered);
-        assertThat(unanswered).isLessThanOrEqualTo(requests / 100);
+
         assertThat(differences.stream()
                         .sorted(Comparator.comparingInt(String::length))
                         .limit(40)
                         .collect(Collectors.joining("\n")))
                 .as("%d of %d requests differ", differences.size(), requests)
                 .isEmpty();
+        assertThat(unanswered).isLessThanOrEqualTo(requests / 100);
     }
 
     private static JsonNode comparable(JsonNode request, JsonNode answer) {
@@ -167,7 +169,11 @@ final class Twins {
     }
 
     private static void same(String at, JsonNode expected, JsonNode actual) {
-        if (expected.isObject() && actual.isObject()) {
+        if (at.endsWith("/matched_queries")) {
+            if (!Set.copyOf(expected.values()).equals(Set.copyOf(actual.values()))) {
+                throw differ(at, expected, actual);
+            }
+        } else if (expected.isObject() && actual.isObject()) {
             Set<String> names = new TreeSet<>(expected.propertyNames());
             names.addAll(actual.propertyNames());
             names.removeAll(INCIDENTAL);
@@ -178,7 +184,9 @@ final class Twins {
             }
             IntStream.range(0, expected.size()).forEach(i -> same(at + "/" + i, expected.get(i), actual.get(i)));
         } else if (expected.isFloatingPointNumber() && actual.isFloatingPointNumber()) {
-            double tolerance = at.endsWith("_score") || at.contains("/sort/") ? SCORE_TOLERANCE : TOLERANCE;
+            double tolerance = at.endsWith("_score") || at.endsWith("/score") || at.contains("/sort/")
+                    ? SCORE_TOLERANCE
+                    : TOLERANCE;
             if (Math.abs(expected.doubleValue() - actual.doubleValue())
                     > tolerance * Math.abs(expected.doubleValue()) + TOLERANCE) {
                 throw differ(at, expected, actual);

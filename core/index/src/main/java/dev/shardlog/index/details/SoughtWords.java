@@ -1,0 +1,185 @@
+package dev.shardlog.index.details;
+
+import dev.shardlog.index.matching.Budget;
+import dev.shardlog.index.queries.Patterns;
+import dev.shardlog.index.store.Analyzers;
+import dev.shardlog.query.hits.Highlight;
+import dev.shardlog.query.model.Statistics;
+import dev.shardlog.query.queries.Bool;
+import dev.shardlog.query.queries.BoolPrefix;
+import dev.shardlog.query.queries.Boost;
+import dev.shardlog.query.queries.ConstantScore;
+import dev.shardlog.query.queries.DisMax;
+import dev.shardlog.query.queries.FunctionScore;
+import dev.shardlog.query.queries.Fuzziness;
+import dev.shardlog.query.queries.Fuzzy;
+import dev.shardlog.query.queries.Match;
+import dev.shardlog.query.queries.MatchPhrase;
+import dev.shardlog.query.queries.PatternMatch;
+import dev.shardlog.query.queries.PhrasePrefix;
+import dev.shardlog.query.queries.Query;
+import dev.shardlog.query.queries.ScoredTerm;
+import dev.shardlog.query.queries.TermPrefix;
+import dev.shardlog.query.queries.TermRange;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.queries.spans.SpanMultiTermQueryWrapper;
+import org.apache.lucene.queries.spans.SpanNearQuery;
+import org.apache.lucene.queries.spans.SpanQuery;
+import org.apache.lucene.queries.spans.SpanTermQuery;
+import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.PrefixQuery;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.TermRangeQuery;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
+import org.apache.lucene.util.automaton.ByteRunnable;
+
+/** Lists what a query seeks in one field, as queries that Lucene's highlighter can find in a text. */
+final class SoughtWords {
+    /** The field of all those queries. */
+    static final String FIELD = "text";
+
+    private static final int STEPS_PER_TERM = 20;
+    private static final int STEPS_PER_AUTOMATON = 50_000;
+    private static final int BYTES_PER_FUZZY_LETTER = 16 << 10;
+
+    private final Highlight field;
+    private final Budget budget;
+    private final Set<org.apache.lucene.search.Query> found = new LinkedHashSet<>();
+
+    private SoughtWords(Highlight field, Budget budget) {
+        this.field = field;
+        this.budget = budget;
+    }
+
+    static Set<org.apache.lucene.search.Query> of(Query query, Highlight field, Budget budget) throws IOException {
+        SoughtWords sought = new SoughtWords(field, budget);
+        sought.add(query);
+        return sought.found;
+    }
+
+    private boolean counts(String path) {
+        return field.anyField() || field.path().equals(path);
+    }
+
+    private void add(Query query) throws IOException {
+        budget.spendOnDetails(STEPS_PER_TERM);
+        switch (query) {
+            case Bool bool ->
+                addAll(Stream.of(bool.must(), bool.filter(), bool.should())
+                        .flatMap(List::stream)
+                        .toList());
+            case DisMax any -> addAll(any.queries());
+            case Boost boosted -> add(boosted.query());
+            case ConstantScore constant -> add(constant.query());
+            case FunctionScore functions -> add(functions.query());
+            case Match match -> addWords(match, false);
+            case BoolPrefix(Match match) -> addWords(match, Analyzers.endsInWord(match.analysis(), match.text()));
+            case MatchPhrase phrase when counts(phrase.path()) -> addPhrase(phrase);
+            case PhrasePrefix(MatchPhrase phrase, int _) when counts(phrase.path()) -> addUnfinishedPhrase(phrase);
+            case ScoredTerm(String path, String text) when counts(path) -> found.add(new TermQuery(term(text)));
+            case dev.shardlog.query.queries.Terms terms when counts(terms.path()) -> addTerms(terms.terms());
+            case Fuzzy fuzzy when counts(fuzzy.path()) -> addFuzzy(fuzzy.term(), fuzzy.fuzziness());
+            case TermPrefix prefix when counts(prefix.path()) -> found.add(prefixOf(prefix.prefix()));
+            case TermRange range
+            when counts(range.path()) ->
+                found.add(counted(TermRangeQuery.newStringRange(
+                        FIELD, range.from(), range.to(), range.includeFrom(), range.includeTo())));
+            case PatternMatch match
+            when counts(match.path()) -> found.add(Patterns.queryOf(FIELD, match.pattern(), budget));
+            default -> {}
+        }
+    }
+
+    private void addAll(List<Query> queries) throws IOException {
+        for (Query query : queries) {
+            add(query);
+        }
+    }
+
+    private void addTerms(List<String> texts) {
+        texts.forEach(text -> found.add(new TermQuery(term(text))));
+    }
+
+    private void addWords(Match match, boolean unfinished) throws IOException {
+        if (match.fields().stream().noneMatch(each -> counts(each.path()))) {
+            return;
+        }
+        List<Analyzers.Word> words = Analyzers.words(match.analysis(), match.text(), Query.MAX_CLAUSES);
+        for (Analyzers.Word word : words) {
+            if (unfinished && word.position() == words.getLast().position()) {
+                found.add(prefixOf(word.text()));
+            } else if (match.fuzziness() != null) {
+                addFuzzy(word.text(), match.fuzziness());
+            } else {
+                found.add(new TermQuery(term(word.text())));
+            }
+        }
+    }
+
+    /** A {@link FuzzyQuery} would make its automaton again for each hit. */
+    private void addFuzzy(String text, Fuzziness fuzziness) {
+        int edits = fuzziness.editsFor(text);
+        if (edits == 0) {
+            found.add(new TermQuery(term(text)));
+            return;
+        }
+        budget.spendOnDetails(STEPS_PER_AUTOMATON);
+        budget.borrow((long) BYTES_PER_FUZZY_LETTER * text.length());
+        ByteRunnable near = FuzzyQuery.getFuzzyAutomaton(
+                        text, edits, fuzziness.prefixLength(), fuzziness.transpositions())
+                .getByteRunnable();
+        found.add(new FuzzyQuery(term(text), edits, fuzziness.prefixLength(), 1, fuzziness.transpositions()) {
+            @Override
+            public void visit(QueryVisitor visitor) {
+                visitor.consumeTermsMatching(this, FIELD, () -> (ByteRunAutomaton) near);
+            }
+        });
+    }
+
+    private void addPhrase(MatchPhrase phrase) throws IOException {
+        PhraseQuery.Builder builder = new PhraseQuery.Builder().setSlop(phrase.slop());
+        Analyzers.words(phrase.analysis(), phrase.text(), Query.MAX_CLAUSES)
+                .forEach(word -> builder.add(term(word.text()), word.position()));
+        PhraseQuery built = builder.build();
+        if (built.getTerms().length > 0) {
+            found.add(built.getTerms().length == 1 ? new TermQuery(built.getTerms()[0]) : built);
+        }
+    }
+
+    private void addUnfinishedPhrase(MatchPhrase phrase) throws IOException {
+        List<Analyzers.Word> words = Analyzers.words(phrase.analysis(), phrase.text(), Query.MAX_CLAUSES);
+        if (words.size() <= 1) {
+            words.forEach(word -> found.add(new SpanMultiTermQueryWrapper<>(prefixOf(word.text()))));
+            return;
+        }
+        SpanQuery[] spans =
+                words.stream().map(word -> new SpanTermQuery(term(word.text()))).toArray(SpanQuery[]::new);
+        spans[spans.length - 1] =
+                new SpanMultiTermQueryWrapper<>(prefixOf(words.getLast().text()));
+        int gaps = words.getLast().position() - words.getFirst().position() + 1 - words.size();
+        found.add(new SpanNearQuery(spans, phrase.slop() + Math.max(0, gaps), phrase.slop() == 0));
+    }
+
+    private PrefixQuery prefixOf(String text) {
+        return counted(new PrefixQuery(term(text)));
+    }
+
+    private <Q extends AutomatonQuery> Q counted(Q query) {
+        budget.borrow(query.ramBytesUsed());
+        return query;
+    }
+
+    private Term term(String text) {
+        budget.spendOnDetails(STEPS_PER_TERM);
+        budget.borrow(Statistics.bytesOf(text));
+        return new Term(FIELD, text);
+    }
+}

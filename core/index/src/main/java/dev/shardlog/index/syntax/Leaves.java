@@ -1,0 +1,237 @@
+package dev.shardlog.index.syntax;
+
+import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.index.store.Analyzers;
+import dev.shardlog.query.queries.Boost;
+import dev.shardlog.query.queries.DisMax;
+import dev.shardlog.query.queries.Match;
+import dev.shardlog.query.queries.MatchNone;
+import dev.shardlog.query.queries.MatchPhrase;
+import dev.shardlog.query.queries.Query;
+import dev.shardlog.query.queries.QueryParser;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.TermQuery;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Makes the queries for the words, phrases, patterns and ranges of one query string. A null field stands for the default ones. */
+final class Leaves {
+    private enum Operator {
+        OR,
+        AND
+    }
+
+    private final QueryParser parser;
+    private final JsonNode options;
+    private final boolean simple;
+    private final String type;
+    private final boolean all;
+    private final boolean lenient;
+    private final boolean everyField;
+    private final List<String> usual;
+    private final Map<List<String>, Map<String, Float>> resolved = new HashMap<>();
+
+    Leaves(QueryParser parser, JsonNode options, boolean simple) {
+        String listing = options.has("default_field") ? "default_field" : "fields";
+        this.parser = parser;
+        this.options = options;
+        this.simple = simple;
+        this.type =
+                options.has("type") ? Json.scalar("type", options.get("type")) : simple ? "most_fields" : "best_fields";
+        this.all = Json.choice(options, "default_operator", Operator.OR) == Operator.AND;
+        this.usual = Json.scalars(listing, options.path(listing));
+        this.everyField = usual.isEmpty() || usual.contains("*");
+        this.lenient = Json.flag(options, "lenient", everyField);
+    }
+
+    /** Whether words that no operator joins must all match. */
+    boolean needsAll() {
+        return all;
+    }
+
+    boolean isEveryField(@Nullable String field) {
+        return field == null ? everyField : field.equals("*");
+    }
+
+    /** Null if analysis leaves no word. The words of one field are listed, since the clauses around them may take them in. */
+    org.apache.lucene.search.@Nullable Query words(@Nullable String field, String text) {
+        Query query = multiMatch(
+                fieldsOf(field), matching(text, "analyzer").put("type", type).put("operator", all ? "and" : "or"));
+        if (!all
+                && options.has("minimum_should_match")
+                && query instanceof Match match
+                && match.fields().size() == 1
+                && wordsOf(match.analysis(), text).size() > 1) {
+            BooleanQuery.Builder any = new BooleanQuery.Builder();
+            wordsOf(match.analysis(), text)
+                    .forEach(word -> any.add(
+                            new TermQuery(new Term(match.fields().getFirst().path(), word.text())),
+                            BooleanClause.Occur.SHOULD));
+            return any.build();
+        }
+        return query == null ? null : new Leaf(query);
+    }
+
+    @Nullable
+    Leaf phrase(@Nullable String field, String text, int slop) {
+        String suffix = options.has("quote_field_suffix")
+                ? Json.scalar("quote_field_suffix", options.get("quote_field_suffix"))
+                : "";
+        Map<String, Float> fields = new TreeMap<>();
+        fieldsOf(field)
+                .forEach((path, boost) ->
+                        fields.put(parser.mapping().searchable(path + suffix) == null ? path : path + suffix, boost));
+        Query query = multiMatch(
+                fields,
+                matching(text, options.has("quote_analyzer") ? "quote_analyzer" : "analyzer")
+                        .put("type", "phrase")
+                        .put("slop", slop));
+        return query == null ? null : new Leaf(query);
+    }
+
+    Leaf fuzzy(@Nullable String field, String text, String fuzziness) {
+        return inEach(field, path -> {
+            ObjectNode fuzzy =
+                    Json.object().put("value", normalized(path, text)).put("fuzziness", fuzziness);
+            Stream.of("prefix_length", "max_expansions", "transpositions")
+                    .forEach(name -> copy("fuzzy_" + name, fuzzy, name));
+            return on("fuzzy", path, fuzzy);
+        });
+    }
+
+    Leaf prefix(@Nullable String field, String text) {
+        return inEach(
+                field,
+                path -> Json.flag(options, "analyze_wildcard", false) && analysisOf(path) != null
+                        ? on(
+                                "match_bool_prefix",
+                                path,
+                                matching(text, "analyzer").put("operator", all && !simple ? "and" : "or"))
+                        : on("prefix", path, Json.object().put("value", normalized(path, text))));
+    }
+
+    /** @param kind {@code wildcard} or {@code regexp} */
+    Leaf pattern(@Nullable String field, String kind, String text) {
+        return inEach(field, path -> on(kind, path, Json.object().put("value", normalized(path, text))));
+    }
+
+    Leaf exists(@Nullable String field) {
+        Function<String, Query> exists =
+                path -> parser.parse(Json.object().set("exists", Json.object().put("field", path)));
+        return field == null ? inEach(null, exists) : new Leaf(exists.apply(field));
+    }
+
+    Leaf range(@Nullable String field, @Nullable String from, boolean withFrom, @Nullable String to, boolean withTo) {
+        return inEach(
+                field,
+                path -> on(
+                        "range",
+                        path,
+                        copy("time_zone", Json.object(), "time_zone")
+                                .put(withFrom ? "gte" : "gt", from == null ? null : normalized(path, from))
+                                .put(withTo ? "lte" : "lt", to == null ? null : normalized(path, to))));
+    }
+
+    private Map<String, Float> fieldsOf(@Nullable String field) {
+        return resolved.computeIfAbsent(field == null ? usual : List.of(field), listed -> {
+            Map<String, Float> fields = new TreeMap<>(parser.fieldsOf(listed));
+            fields.keySet()
+                    .removeIf(path ->
+                            !Mapping.isReserved(path) && parser.mapping().searchable(path) == null);
+            return fields;
+        });
+    }
+
+    private ObjectNode matching(String text, String analyzerOption) {
+        return copy(analyzerOption, Json.object().put("query", text).put("lenient", lenient), "analyzer");
+    }
+
+    private ObjectNode copy(String option, ObjectNode into, String name) {
+        return options.has(option) ? into.set(name, options.get(option)) : into;
+    }
+
+    private @Nullable Query multiMatch(Map<String, Float> fields, ObjectNode match) {
+        if (fields.isEmpty()) {
+            return new MatchNone();
+        }
+        fields.forEach((path, boost) -> match.withArrayProperty("fields").add(path + "^" + boost));
+        return withWords(parser.parse(Json.object().set("multi_match", copy("tie_breaker", match, "tie_breaker"))));
+    }
+
+    /** Without the fields in which analysis leaves no word; null if that is all of them. */
+    private static @Nullable Query withWords(Query query) {
+        return switch (query) {
+            case DisMax(List<Query> any, float tieBreaker) -> {
+                List<Query> left = any.stream()
+                        .flatMap(each -> Stream.ofNullable(withWords(each)))
+                        .toList();
+                yield left.isEmpty() ? null : left.size() == 1 ? left.getFirst() : new DisMax(left, tieBreaker);
+            }
+            case Boost(Query inner, float factor) -> withWords(inner) == null ? null : factor == 1 ? inner : query;
+            case Match match -> wordsOf(match.analysis(), match.text()).isEmpty() ? null : query;
+            case MatchPhrase phrase -> wordsOf(phrase.analysis(), phrase.text()).isEmpty() ? null : query;
+            default -> query;
+        };
+    }
+
+    private static List<Analyzers.Word> wordsOf(Analysis analysis, String text) {
+        try {
+            return Analyzers.words(analysis, text, Query.MAX_CLAUSES + 1);
+        } catch (IOException impossible) {
+            throw new IllegalStateException("a string cannot fail to be read", impossible);
+        }
+    }
+
+    private Leaf inEach(@Nullable String field, Function<String, Query> query) {
+        List<Query> any = new ArrayList<>();
+        fieldsOf(field).forEach((path, boost) -> {
+            try {
+                any.add(new Boost(query.apply(path), boost));
+            } catch (Failure misfit) {
+                Field known = parser.mapping().searchable(path);
+                // Any text fits a field of strings, so there the refusal is a limit's.
+                if (!lenient
+                        || parser.clauses() > Query.MAX_CLAUSES
+                        || (known != null
+                                && known.indexed()
+                                && (known.type() == FieldType.TEXT || known.type() == FieldType.KEYWORD))) {
+                    throw misfit;
+                }
+            }
+        });
+        return new Leaf(new DisMax(any, DisMax.parseTieBreaker(options, type.equals("most_fields") ? 1 : 0)));
+    }
+
+    private Query on(String kind, String path, ObjectNode clause) {
+        return parser.parse(Json.object().set(kind, Json.object().set(path, clause)));
+    }
+
+    /** Null unless the field is text. */
+    private @Nullable Analysis analysisOf(String path) {
+        Field field = parser.mapping().searchable(path);
+        return field == null || field.type() != FieldType.TEXT ? null : Analysis.parse(options, field.analysis());
+    }
+
+    private String normalized(String path, String text) {
+        Analysis analysis = analysisOf(path);
+        return analysis == null
+                ? text
+                : Analyzers.of(analysis).normalize("", text).utf8ToString();
+    }
+}

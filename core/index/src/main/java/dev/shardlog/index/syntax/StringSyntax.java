@@ -1,0 +1,44 @@
+package dev.shardlog.index.syntax;
+
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.queries.Bool;
+import dev.shardlog.query.queries.MinimumMatch;
+import dev.shardlog.query.queries.Query;
+import dev.shardlog.query.queries.QueryParser;
+import dev.shardlog.runtime.Failure;
+import org.apache.lucene.queryparser.classic.QueryParserBase;
+import org.apache.lucene.search.BooleanQuery;
+import tools.jackson.databind.JsonNode;
+
+/** Reads the queries that are written as one string. */
+public final class StringSyntax {
+    private static final int MAX_BRACKETS = 200;
+
+    private StringSyntax() {}
+
+    /** A {@link dev.shardlog.query.queries.QueryString.Syntax}. */
+    public static Query read(QueryParser parser, boolean simple, JsonNode options) {
+        String text = Json.scalar("query", options.get("query"));
+        text = Json.flag(options, "escape", false) ? QueryParserBase.escape(text) : text;
+        checkDepth(text);
+        Leaves leaves = new Leaves(parser, options, simple);
+        org.apache.lucene.search.Query parsed =
+                simple ? new SimpleSyntax(leaves, options).parse(text) : new FullSyntax(leaves, options).read(text);
+        Query query = Leaf.unwrap(parsed);
+        return parsed instanceof BooleanQuery && query instanceof Bool bool
+                ? new Bool(
+                        bool.must(),
+                        bool.filter(),
+                        bool.should(),
+                        bool.mustNot(),
+                        MinimumMatch.parse(options).of(bool.should().size()))
+                : query;
+    }
+
+    /** Both parsers recurse for each bracket. */
+    private static void checkDepth(String text) {
+        if (text.chars().filter(letter -> letter == '(').count() > MAX_BRACKETS) {
+            throw Failure.invalid("a query string may have at most " + MAX_BRACKETS + " opening brackets");
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package dev.shardlog.query.messages;
+
+import dev.shardlog.query.hits.Paging;
+import dev.shardlog.query.model.Key;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages about <b>pins</b>: the views that one replica of each partition keeps for a scroll or a point in time. The first
+ * holder is the pin's <b>home</b>, and also keeps its {@link Memo}, so that any gateway can go on with it.
+ * A pin belongs to the token that opened it. One that an indexer lacks is {@code NOT_FOUND}.
+ */
+public final class PinMessages {
+    private PinMessages() {}
+
+    /** @param keepMillis for how long from now the pin is wanted; 0 for as long as was last asked */
+    public record Lease(String key, long keepMillis) {}
+
+    /** The pin ends soon unless a {@link Keep} follows, since another replica may have answered first. */
+    @WireName("indexer.open-pin")
+    public record Open(
+            String token, String key, List<IndexerMessages.Target> targets, List<String> indexes, boolean evenIfLagging)
+            implements Request<Holder> {}
+
+    public record Holder(String indexer, List<IndexerMessages.Target> targets) {}
+
+    /**
+     * @param indexes their scopes
+     * @param search a scroll's, as JSON
+     */
+    public record Memo(List<String> indexes, List<Holder> holders, long createdMillis, byte[] search) {}
+
+    /**
+     * How far a scroll has come.
+     *
+     * @param attempt random, so that a repeated {@link Advance} is told from a rival one
+     * @param summary the total and the best score of the first page, as JSON
+     */
+    public record Cursor(long pages, long attempt, List<Key> after, Paging.@Nullable Resume last, byte[] summary) {
+        public static final Cursor START = new Cursor(0, 0, List.of(), null, new byte[0]);
+    }
+
+    /** Renews a pin, and stores its memo if one is given. */
+    @WireName("indexer.keep-pin")
+    public record Keep(String token, Lease lease, @Nullable Memo memo) implements Request<Kept> {}
+
+    public record Kept(@Nullable Memo memo, Cursor cursor) {}
+
+    /** Fails as {@code CONFLICT} if another request has taken that page. */
+    @WireName("indexer.advance-pin")
+    public record Advance(String token, String key, Cursor cursor) implements Request<Done> {}
+
+    /** Finds the pins whose keys start in one of these ways, and may close them. */
+    @WireName("indexer.find-pins")
+    public record Find(String token, List<String> prefixes, boolean close) implements Request<Listing> {}
+
+    /** Only those whose home this is. */
+    public record Listing(List<Listed> pins) {}
+
+    public record Listed(String key, String home, long createdMillis, long keepMillis) {}
+
+    public static Failure missing() {
+        return new Failure(
+                        Failure.Kind.NOT_FOUND,
+                        "No search context found: the scroll or point in time has expired, was closed, outgrew its limits,"
+                                + " or was on an indexer that has restarted or given up its partition")
+                .as("search_context_missing_exception");
+    }
+}

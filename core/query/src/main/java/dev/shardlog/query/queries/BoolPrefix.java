@@ -1,0 +1,29 @@
+package dev.shardlog.query.queries;
+
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.runtime.WireName;
+import tools.jackson.databind.JsonNode;
+
+/** A {@link Match} in one field, whose last word is still being typed. */
+@WireName("BoolPrefix")
+public record BoolPrefix(Match match) implements Query {
+    static Query parse(FieldQueries fields, String path, JsonNode json) {
+        MatchOptions.allow("match_bool_prefix", json, MatchOptions.FOR_WORDS);
+        return on(fields, path, MatchOptions.parse(json, false));
+    }
+
+    static Query on(FieldQueries fields, String path, MatchOptions options) {
+        Field field = path.equals("_id") ? null : fields.leaf(path);
+        if (field != null && field.type() == FieldType.KEYWORD && options.analysis() == null) {
+            return fields.prefix(path, options.text());
+        }
+        Query whole = Match.on(fields, path, options);
+        return whole instanceof Match match ? new BoolPrefix(match) : whole;
+    }
+
+    @Override
+    public boolean needsStatistics(boolean scored) {
+        return match.needsStatistics(scored);
+    }
+}

@@ -1,0 +1,68 @@
+package dev.shardlog.indexer.search;
+
+import dev.shardlog.index.columns.View;
+import dev.shardlog.indexer.replica.FileGuard;
+import dev.shardlog.query.messages.PinMessages;
+import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What this indexer keeps for one scroll or point in time. It lives on the loop. */
+final class Pin {
+    /** One partition's detached view. */
+    record Held(View view, FileGuard guard) {}
+
+    final String token;
+    final SearchMemory.Reservation memory;
+    final long openedNs;
+    final Map<Integer, Held> partitions = new TreeMap<>();
+    PinMessages.@Nullable Memo memo;
+    PinMessages.Cursor cursor = PinMessages.Cursor.START;
+    Duration keep;
+
+    /** By {@link Loop#awakeNs}. */
+    long usedNs;
+
+    private long outdatedBytes;
+
+    Pin(String token, SearchMemory.Reservation memory, Duration keep, long nowNs) {
+        this.token = token;
+        this.memory = memory;
+        this.keep = keep;
+        this.openedNs = nowNs;
+        this.usedNs = nowNs;
+    }
+
+    Stream<View.Leaf> leaves() {
+        return partitions.values().stream().flatMap(held -> held.view().leaves().stream());
+    }
+
+    boolean hasLostAPartition() {
+        return partitions.values().stream()
+                .anyMatch(held -> held.guard().store().isDown());
+    }
+
+    /** Counts the rows and columns that only its views keep by now. False if there is no room for them. */
+    boolean recount() {
+        long now = leaves().mapToLong(leaf ->
+                        leaf.documents().outdatedBytes() + leaf.segment().droppedBytes())
+                .sum();
+        try {
+            memory.add(now - outdatedBytes);
+            outdatedBytes = now;
+            return true;
+        } catch (Failure full) {
+            // Searches that fill the memory soon end.
+            return full.kind() == Failure.Kind.OVERLOADED && now - outdatedBytes < memory.limit() / 8;
+        }
+    }
+
+    void close() {
+        partitions.values().forEach(held -> held.view().close());
+        memory.close();
+    }
+}

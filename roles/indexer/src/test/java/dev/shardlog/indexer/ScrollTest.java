@@ -1,0 +1,175 @@
+package dev.shardlog.indexer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.protocol.Write;
+import dev.shardlog.query.SearchParameters;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.SimNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A scroll gives each hit of one instant exactly once, or fails. */
+@Tag("slow")
+class ScrollTest {
+    private static final int PRODUCTS = 300;
+
+    private final Rig rig = new Rig(1, 8, 4).startAll();
+
+    @BeforeEach
+    void fill() {
+        for (String index : List.of("shop", "shop-b")) {
+            rig.create(index, "{\"brand\":{\"type\":\"keyword\"},\"price\":{\"type\":\"long\"}}");
+            IntStream.range(0, PRODUCTS).forEach(n -> write(index, n, 0));
+        }
+        rig.refresh("shop");
+        // These change in place, so the scroll needs copies of their columns.
+        IntStream.range(0, PRODUCTS / 2).forEach(n -> write("shop", n, 1));
+        rig.refresh("shop");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'track_scores':false",
+                "'sort':'_doc'",
+                "'sort':{'price':'desc'}",
+                "'sort':['brand','_score']",
+                "'query':{'match':{'title':'oak'}}",
+                "'query':{'prefix':{'brand':'b1'}}"
+            })
+    void pagesJoinUpToTheSearchAtTheStartWhateverIsWrittenSince(String search) {
+        JsonNode whole = rig.search("shop*", ("{'size':1000," + search + "}").replace('\'', '"'))
+                .get("hits");
+        List<JsonNode> hits = new ArrayList<>();
+        JsonNode page = start("{'size':37," + search + "}");
+        for (int round = 2; !page.at("/hits/hits").isEmpty(); round++) {
+            assertThat(page.at("/hits/total")).isEqualTo(whole.get("total"));
+            page.at("/hits/hits").forEach(hits::add);
+            for (int n = round; n < PRODUCTS + 20; n += 5) {
+                write("shop", n, round);
+            }
+            rig.append(Write.delete("shop", "" + 7 * round));
+            rig.refresh("shop");
+            page = next(page, "");
+        }
+        assertThat(hits).isNotEmpty().containsExactlyElementsOf(whole.get("hits"));
+    }
+
+    @Test
+    void slicesShareTheHitsAmongThem() {
+        List<String> hits = new ArrayList<>();
+        for (int slice = 0; slice < 3; slice++) {
+            JsonNode some =
+                    start("{'size':1000,'slice':{'id':" + slice + ",'max':3}}").at("/hits/hits");
+            assertThat(some).isNotEmpty();
+            some.forEach(hit -> hits.add(hit.get("_index") + "/" + hit.get("_id")));
+        }
+        assertThat(hits).hasSize(2 * PRODUCTS).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aPageThatFailsWhileAnIndexerIsPausedIsNotSkipped() {
+        JsonNode first = start("{'size':50}");
+        List<JsonNode> hits = new ArrayList<>(first.at("/hits/hits").values());
+        int failures = 0;
+        for (SimNode node : rig.nodes.values()) {
+            node.pause();
+            try {
+                hits.addAll(next(first, "").at("/hits/hits").values());
+            } catch (Failure failure) {
+                assertThat(failure.isTransient()).isTrue();
+                failures++;
+            }
+            node.resume();
+        }
+        for (int page = 0; page < 12; page++) {
+            hits.addAll(next(first, "").at("/hits/hits").values());
+        }
+        assertThat(failures).isEqualTo(2);
+        assertThat(hits).hasSize(2 * PRODUCTS).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aScrollEndsWithItsIndexers() {
+        JsonNode first = start("{}");
+        List.copyOf(rig.nodes.keySet()).forEach(name -> rig.restart(name, rig.disks.get(name)));
+        rig.awaitReady();
+        assertMissing(first, "");
+    }
+
+    @Test
+    void aScrollLastsWhileItIsUsedAndNoLonger() {
+        JsonNode first = start("{}");
+        for (int page = 0; page < 3; page++) {
+            rig.world.runFor(Duration.ofSeconds(40));
+            assertThat(next(first, "").at("/hits/hits")).hasSize(10);
+        }
+        rig.world.runFor(Duration.ofSeconds(63));
+        assertMissing(first, "");
+    }
+
+    @Test
+    void anotherTokenCanNeitherReadNorCloseAScroll() {
+        JsonNode first = start("{}");
+        assertMissing(first, "other");
+        assertThat(closeAll("other")).isZero();
+        assertThat(closeAll("")).isOne();
+        assertMissing(first, "");
+    }
+
+    @Test
+    void scrollsPastTheLimitAreRefusedUntilSomeAreClosed() {
+        assertThatThrownBy(() -> IntStream.range(0, 1001).forEach(n -> start("{'size':1}")))
+                .hasMessageContaining("close some");
+        assertThat(closeAll("")).isGreaterThanOrEqualTo(500);
+        assertThat(start("{}").at("/hits/hits")).hasSize(10);
+    }
+
+    private void write(String index, int product, int round) {
+        rig.append(Write.upsert(
+                index,
+                "" + product,
+                "{\"title\":\"%s\",\"brand\":\"b%d-%d\",\"price\":%d}"
+                        .formatted("oak ".repeat(product % 3) + "desk", product % 4, round, (product + round) % 11)));
+    }
+
+    private JsonNode start(String search) {
+        return rig.await(rig.client
+                .scrolling()
+                .start(
+                        "shop*",
+                        new SearchParameters(Map.of("scroll", "1m")),
+                        search.replace('\'', '"').getBytes(UTF_8)));
+    }
+
+    private JsonNode next(JsonNode page, String token) {
+        return rig.await(rig.client
+                .scrolling()
+                .next(page.get("_scroll_id").asString(), "1m", new SearchParameters(Map.of(), token)));
+    }
+
+    private int closeAll(String token) {
+        return rig.await(rig.client.scrolling().close(token, List.of("_all")))
+                .get("num_freed")
+                .intValue();
+    }
+
+    private void assertMissing(JsonNode page, String token) {
+        assertThatThrownBy(() -> next(page, token))
+                .isInstanceOfSatisfying(
+                        Failure.class,
+                        failure -> assertThat(failure.label()).isEqualTo("search_context_missing_exception"));
+    }
+}
