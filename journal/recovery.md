@@ -27,3 +27,4 @@ Only this design was built; the others below were weighed on paper.
 - Two missing brokers seemed harmless if the archive had every shard on objects. But a shard falls back just when the bucket is down, and then no archive records it. So that case needs `--accept-loss`.
 - Nodes named with `--lost` were first declared so, and the chains marked afterwards. A lost writer's shards got their next epoch in between, so the mark called its last segments dead, and their writes were dropped. The 37th seed found it.
 - A position was expected to keep its segment's name. Where two segments hold the same writes, a rebuild cannot know which link had won, so only positions and contents are kept.
+- The members' Raft log first began at an index equal to the version. MicroRaft takes snapshots at multiples of a count, and keeps some entries before each. If the log began just below a multiple, the leader crashed on an entry that it never had. It now begins at a multiple.

@@ -15,9 +15,14 @@ import java.util.function.Predicate;
 /** The disks of members that are stopped, as a recovery reads and replaces them. Every call blocks. */
 public final class MemberDisks {
     private final NavigableMap<String, Disk> disks;
+    private final MetadataTuning tuning;
 
-    /** @param disks by their members' names */
-    public MemberDisks(Map<String, ? extends Disk> disks) {
+    /**
+     * @param disks by their members' names
+     * @param tuning the one that the members will run with
+     */
+    public MemberDisks(Map<String, ? extends Disk> disks, MetadataTuning tuning) {
+        this.tuning = tuning;
         this.disks = new TreeMap<>(disks);
     }
 
@@ -73,7 +78,9 @@ public final class MemberDisks {
      */
     public void write(ClusterState state, int term) throws IOException {
         ReplicatedState ledger = new ReplicatedState(CheckedState.of(state), Sessions.startingAt(state.version()));
-        Image image = new Image(term, new Image.Snapshot(state.version(), term, ledger), List.of());
+        // MicroRaft takes snapshots at such multiples, and expects to have some entries from before each.
+        long index = state.version() - state.version() % tuning.snapshotEvery();
+        Image image = new Image(term, new Image.Snapshot(index, term, ledger), List.of());
         for (Disk disk : disks.values()) {
             MemberStore.write(disk, image);
         }

@@ -3,6 +3,8 @@ package dev.shardlog.simulator;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.TimelineJump;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -49,10 +51,18 @@ final class DisasterTrial {
         write();
         Optional<ApiClients> shop = servesShop ? Optional.of(new ApiClients(cluster)) : Optional.empty();
         for (int left = random.nextInt(4) == 0 ? 2 : 1; left > 0; left--) {
+            int timeline = TimelineJump.timelineOf(cluster.state().version());
             disasters.strike(kind);
             if (kind != Disasters.Kind.METADATA) {
                 // A shard that has lost its table of producers refuses all that were issued before its rebuild.
-                cluster.awaitGreen();
+                cluster.world()
+                        .runUntil(
+                                Duration.ofMinutes(2),
+                                "every rebuild",
+                                () -> cluster.state().shards().stream().allMatch(Shard::isOpen)
+                                        && TimelineJump.timelineOf(
+                                                        cluster.state().version())
+                                                > timeline);
                 write();
             }
         }

@@ -43,7 +43,7 @@ import java.util.function.Function;
 final class SimRoles {
     static final String TOKEN = "simulated";
 
-    private static final MetadataTuning METADATA = new MetadataTuning(32, 16, 16 << 10);
+    static final MetadataTuning METADATA = new MetadataTuning(32, 16, 16 << 10);
     private static final ObjectTuning OBJECT_LOG = new ObjectTuning(
             440,
             Duration.ofMillis(17),

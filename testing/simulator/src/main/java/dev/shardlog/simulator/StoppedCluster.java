@@ -81,7 +81,7 @@ final class StoppedCluster {
         return new ClusterRecovery(
                         node,
                         cluster.bucket().view(node),
-                        new MemberDisks(ofMembers),
+                        new MemberDisks(ofMembers, SimRoles.METADATA),
                         roles,
                         (name, joined) -> completedFuture(
                                 disks.containsKey(name)

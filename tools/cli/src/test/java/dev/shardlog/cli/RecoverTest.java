@@ -216,9 +216,10 @@ class RecoverTest {
         terminal.succeeds("up");
     }
 
+    /** Paused nodes cannot react to the others' ends. */
     private void loseAllButTheBucket() throws Exception {
         for (ClusterFile.Entry node : cluster.manifest().nodes()) {
-            cluster.process(node.name()).orElseThrow().destroyForcibly();
+            shell("kill -STOP " + cluster.process(node.name()).orElseThrow().pid());
         }
         terminal.succeeds("down");
         for (ClusterFile.Entry node : cluster.manifest().nodes()) {

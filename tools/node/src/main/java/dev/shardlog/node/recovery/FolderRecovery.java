@@ -7,6 +7,7 @@ import dev.shardlog.host.Credentials;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.metadata.MemberDisks;
+import dev.shardlog.metadata.MetadataTuning;
 import dev.shardlog.node.DataFolder;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.NodeConfig;
@@ -142,7 +143,13 @@ public final class FolderRecovery implements AutoCloseable {
                 S3Bucket bucket = new S3Bucket(loop, config.bucket().with(secrets.bucket(), file), config.cluster())) {
             Inspector inspector = new Inspector(loop, new SocketNetwork(loop, credentials), addresses, stored);
             loop.execute(() -> loop.when(
-                    new ClusterRecovery(loop, bucket, new MemberDisks(memberDisks), roles, inspector::inspect, declared)
+                    new ClusterRecovery(
+                                    loop,
+                                    bucket,
+                                    new MemberDisks(memberDisks, MetadataTuning.DEFAULT),
+                                    roles,
+                                    inspector::inspect,
+                                    declared)
                             .run(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())),
                     result::complete,
                     result::completeExceptionally));
