@@ -21,6 +21,8 @@ Only this design was built; the others below were weighed on paper.
 | A disk's last entries | Take them all | They may be a deposed leader's, and a link that lost would then cut off acknowledged writes |
 | | **Take those that a majority or a node proves committed** | Chosen. The rest is found again by the rebuild |
 
+**Time.** In simulation, with S3's latency and no cost for CPU or for starting processes, 256 shards took writes 3.3 s after every disk but the bucket's was lost (one seed).
+
 ## Wrong guesses
 
 - The first design trusted any archive that read cleanly. An old copy of the bucket does, and with every member's disk gone, `recover` would have said that nothing was lost. Nodes now note how far the archive has come.

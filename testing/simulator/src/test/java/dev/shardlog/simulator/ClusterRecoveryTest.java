@@ -9,15 +9,20 @@ import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.log.Gap;
+import dev.shardlog.protocol.Ack;
 import dev.shardlog.recovery.Declarations;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What {@code recover} refuses, and what it makes of the disks that are left. */
+@Tag("slow")
 final class ClusterRecoveryTest {
     private static final Declarations NO_LOSS = new Declarations(Set.of(), Set.of(), false);
     private static final Declarations ANY_LOSS = new Declarations(Set.of(), Set.of(), true);
@@ -129,6 +134,22 @@ final class ClusterRecoveryTest {
         stopped.recover(new Declarations(Set.of(owner), Set.of(), false));
         start(scene, stopped);
         assertThat(scene.verify()).isEqualTo(1);
+    }
+
+    @Test
+    void manyShardsTakeWritesWithinAMinuteOfLosingEveryDisk() {
+        Scene scene = new Scene(256, OBJECTS);
+        scene.cluster.bucket().setSpeed(SimBucket.Speed.S3);
+        Supplier<List<Ack>> writeToAll = () -> scene.world.await(Futures.all(scene.clients.allShards().stream()
+                .map(shard -> scene.call(shard).send())
+                .toList()));
+        assertThat(writeToAll.get()).allMatch(ack -> ack.position() == 0);
+        StoppedCluster stopped = losing(scene, Role.values());
+        long lostNs = scene.world.nowNs();
+        stopped.recover(ANY_LOSS);
+        start(scene, stopped);
+        assertThat(writeToAll.get()).hasSize(256).allMatch(ack -> ack.position() == 1 + Gap.AFTER_RECOVERY);
+        assertThat(Duration.ofNanos(scene.world.nowNs() - lostNs)).isLessThan(Duration.ofMinutes(1));
     }
 
     @Test
