@@ -2,18 +2,20 @@ package dev.shardlog.client.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.host.HttpConnections;
+import dev.shardlog.host.HttpConnections.Request;
+import dev.shardlog.host.HttpConnections.Response;
 import dev.shardlog.host.Tls;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Printable;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -42,7 +44,9 @@ final class Endpoint {
     /** The reads that it has not answered yet. */
     final AtomicInteger reads = new AtomicInteger();
 
-    private final HttpClient http;
+    private final HttpConnections http;
+    private final Address address;
+    private final String basePath;
     private final String base;
 
     private final String authorization;
@@ -59,14 +63,16 @@ final class Endpoint {
     private volatile long lateProbeNs = LEAST_LATE_PROBE_NS;
     private volatile boolean suspects;
 
-    Endpoint(HttpClient http, URI url, String token) {
+    Endpoint(HttpConnections http, URI url, String token) {
         String shown = url.toString().replaceFirst("//[^/]*@", "//");
         if (url.getHost() == null || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
             throw Failure.invalid(
                     "'" + Printable.withoutSecrets(shown) + "' is not a URL such as http://127.0.0.1:9200");
         }
         this.http = http;
-
+        int usualPort = url.getScheme().equals("https") ? 443 : 80;
+        this.address = new Address(url.getHost().replaceAll("[\\[\\]]", ""), url.getPort() < 0 ? usualPort : url.getPort());
+        this.basePath = url.getRawPath().replaceAll("/+$", "");
         this.base = shown.replaceAll("/+$", "");
         this.authorization = "Bearer " + token;
     }
@@ -101,8 +107,10 @@ final class Endpoint {
         return probing.get() && System.nanoTime() - probedNs > lateProbeNs && heardNs - probedNs < 0;
     }
 
-    HttpRequest.Builder request(String path) {
-        return HttpRequest.newBuilder(URI.create(base + path)).header("Authorization", authorization);
+    Request request(String method, String path, Map<String, String> headers, byte[] body) {
+        Map<String, String> all = new HashMap<>(headers);
+        all.put("Authorization", authorization);
+        return new Request(method, URI.create(basePath + path).toASCIIString(), all, body);
     }
 
     /**
@@ -113,8 +121,8 @@ final class Endpoint {
      * @param wanted false once it need not be sent
      */
     @SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
-    CompletableFuture<HttpResponse<byte[]>> send(
-            HttpRequest request, Duration timeout, boolean lastResort, boolean polls, BooleanSupplier wanted) {
+    CompletableFuture<Response> send(
+            Request request, Duration timeout, boolean lastResort, boolean polls, BooleanSupplier wanted) {
         long startNs = System.nanoTime();
         CompletableFuture<Done> turn = new CompletableFuture<>();
         if (polls) {
@@ -141,12 +149,11 @@ final class Endpoint {
     }
 
     @SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
-    private CompletableFuture<HttpResponse<byte[]>> exchange(
-            HttpRequest request, Duration timeout, boolean lastResort) {
-        CompletableFuture<HttpResponse<byte[]>> exchange =
-                http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
-        // The request's own timeout would stop counting once the headers are in.
-        CompletableFuture<HttpResponse<byte[]>> answer =
+    private CompletableFuture<Response> exchange(
+            Request request, Duration timeout, boolean lastResort) {
+        CompletableFuture<Response> exchange =
+                http.send(address, request);
+        CompletableFuture<Response> answer =
                 exchange.copy().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
         if (!lastResort) {
             unanswered.add(answer);
@@ -167,15 +174,13 @@ final class Endpoint {
     }
 
     private Failure failure(Throwable cause) {
-        return switch (cause) {
-            case ConnectException _, HttpConnectTimeoutException _ -> Failure.retryable("cannot connect to " + base);
+        return Tls.distrust(cause)
+                .map(why -> new Failure(why.kind(), base + ": " + why.getMessage()))
+                .orElseGet(() -> switch (cause) {
+            case ConnectException _ -> Failure.retryable("cannot connect to " + base);
             case TimeoutException _ -> Failure.unknown(base + " does not answer");
-            default ->
-                Tls.distrust(cause)
-                        .map(why -> new Failure(why.kind(), base + ": " + why.getMessage()))
-                        .orElseGet(
-                                () -> Failure.unknown("the connection to " + base + " broke: " + cause.getMessage()));
-        };
+            default -> Failure.unknown("the connection to " + base + " broke: " + cause.getMessage());
+        });
     }
 
     /** One timer per node, not per request, runs while anything is unanswered. */
@@ -202,7 +207,8 @@ final class Endpoint {
         }
         long startedNs = System.nanoTime();
         probedNs = startedNs;
-        http.sendAsync(request("/").timeout(PROBE_TIMEOUT).build(), HttpResponse.BodyHandlers.discarding())
+        CompletableFuture<Response> exchange = http.send(address, request("GET", "/", Map.of(), new byte[0]));
+        exchange.orTimeout(PROBE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
                 .whenComplete((response, error) -> {
                     if (error == null) {
                         aliveNs = System.nanoTime();

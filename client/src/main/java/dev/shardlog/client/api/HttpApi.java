@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.host.HttpConnections;
+import dev.shardlog.host.Tls;
 import dev.shardlog.host.Trust;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Routes;
@@ -12,11 +14,10 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,7 +84,7 @@ public final class HttpApi implements AutoCloseable {
         }
     }
 
-    private final HttpClient http;
+    private final HttpConnections http;
     private final List<Endpoint> endpoints;
     private final AtomicInteger turn = new AtomicInteger();
     private final ReadPace pace = new ReadPace();
@@ -104,14 +105,13 @@ public final class HttpApi implements AutoCloseable {
         if (urls.stream().map(URI::getScheme).distinct().count() > 1) {
             throw Failure.invalid("the URLs must be all http or all https");
         }
-        this.http = HttpClient.newBuilder()
-                .sslContext(trust.context())
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .connectTimeout(Duration.ofSeconds(2))
-                .build();
-        this.endpoints =
-                urls.stream().map(url -> new Endpoint(http, url, token)).toList();
+        this.http = new HttpConnections("https".equals(urls.getFirst().getScheme()) ? Tls.client(trust) : Tls.OFF);
+        try {
+            this.endpoints = urls.stream().map(url -> new Endpoint(http, url, token)).toList();
+        } catch (Failure wrongUrl) {
+            http.close();
+            throw wrongUrl;
+        }
     }
 
     /** Blocks until a call is done, and throws its {@link Failure} if it failed. */
@@ -336,7 +336,7 @@ public final class HttpApi implements AutoCloseable {
     /** Fails every call that is still running. */
     @Override
     public void close() {
-        http.shutdownNow();
+        http.close();
     }
 
     private CompletableFuture<JsonNode> raw(String method, String path, String body, boolean reads) {
@@ -415,13 +415,10 @@ public final class HttpApi implements AutoCloseable {
     private CompletableFuture<byte[]> attempt(Call call, List<Endpoint> order, int refusalsLeft, AtomicBoolean ended) {
         Endpoint endpoint = order.getFirst();
         List<Endpoint> rest = order.subList(1, order.size());
-        HttpRequest.Builder request = endpoint.request(call.path())
-                .header("Accept", call.accept())
-                .header("Content-Type", JSON)
-                .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()));
+        Map<String, String> headers = new HashMap<>(Map.of("Accept", call.accept(), "Content-Type", JSON));
         Copies copies = call.copies();
         if (copies != null) {
-            request.header(MetadataVersion.HEADER, Long.toString(copies.asOf()));
+            headers.put(MetadataVersion.HEADER, Long.toString(copies.asOf()));
         }
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         CompletableFuture<Done> ownEnded = new CompletableFuture<>();
@@ -444,14 +441,14 @@ public final class HttpApi implements AutoCloseable {
         long sentNs = System.nanoTime();
         int read = call.hedged() ? 1 : 0;
         endpoint.reads.addAndGet(read);
-        endpoint.send(request.build(), call.timeout(), rest.isEmpty(), call.polls(), () -> !ended.get())
+        endpoint.send(endpoint.request(call.method(), call.path(), headers, call.body()), call.timeout(), rest.isEmpty(), call.polls(), () -> !ended.get())
                 .handle((response, error) -> {
                     endpoint.reads.addAndGet(-read);
-                    if (error == null && response.statusCode() / 100 == 2) {
+                    if (error == null && response.status() / 100 == 2) {
                         return result.complete(response.body());
                     }
                     Failure failure = error == null
-                            ? ApiError.failureOf(response.statusCode(), response.body())
+                            ? ApiError.failureOf(response.status(), response.body())
                             : Failure.of(error);
                     if (copies != null && failure.kind() == Failure.Kind.UNKNOWN) {
                         copies.inDoubt().set(true);

@@ -24,6 +24,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -73,12 +74,12 @@ final class Sockets {
     }
 
     static ChannelFuture connect(
-            EventLoop loop, InetSocketAddress to, Supplier<List<ChannelHandler>> tls, ChannelHandler handler) {
+            EventLoop loop, InetSocketAddress to, Duration timeout, Supplier<List<ChannelHandler>> tls, ChannelHandler handler) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.netty())
                 .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int)
-                        loop.timings().dial().toMillis())
+                        timeout.toMillis())
                 .handler(pipeline(tls, channel -> List.of(new SelfConnectionGuard(), handler)));
         if (EPOLL) {
             // TCP backs off for minutes when packets vanish. A new connection notices a healed network within one dial.

@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.security.auth.x500.X500Principal;
 
@@ -68,17 +67,6 @@ public final class Trust {
             return managers;
         } catch (GeneralSecurityException | IOException broken) {
             throw new IllegalStateException("the JDK cannot check certificates", broken);
-        }
-    }
-
-    /** For the JDK's own clients. */
-    public SSLContext context() {
-        try {
-            SSLContext context = SSLContext.getInstance(Tls.PROTOCOL);
-            context.init(null, managers().getTrustManagers(), null);
-            return context;
-        } catch (GeneralSecurityException broken) {
-            throw new IllegalStateException("every JDK has " + Tls.PROTOCOL, broken);
         }
     }
 }
