@@ -89,7 +89,7 @@ public final class Run {
         auditor = new Auditor(stage, indexed, site.nodes().isEmpty());
         switches = new Switches(stage, first);
         gauges = new Gauges(
-                stage, traffic, () -> site.nodes().map(Nodes::residentBytes).orElse(Map.of()));
+                stage, traffic, site.nodes());
         queries = new Queries(stage, traffic);
         meeting = new Meeting(stage);
         timeline =

@@ -41,6 +41,9 @@ final class BenchCommand extends CliCommand {
             description = "Override a field, as in duration_s=20, cluster.writers=6 or rate=200000 (the peak).")
     private List<String> overrides = new ArrayList<>();
 
+    @Option(names = "--scale", paramLabel = "F", description = "Multiply the rates of writes and of queries.")
+    private double scale = 1;
+
     /**
      * Tries orders of faults that no timeline lists: 1,600 to 2,000 faults in an hour. It is off because they spoil a
      * scenario's figures. Turn it on to soak a change to the protocols. See journal/soak.md.
@@ -71,7 +74,7 @@ final class BenchCommand extends CliCommand {
 
     @Override
     protected void run(PrintWriter out) throws IOException, InterruptedException {
-        Scenario scenario = ScenarioFile.read(file, overrides);
+        Scenario scenario = ScenarioFile.read(file, overrides).scaled(scale);
         if (access.hasUrlOption() && randomFaults) {
             throw Failure.invalid("faults hit only a cluster that this command starts, so leave out --url");
         }

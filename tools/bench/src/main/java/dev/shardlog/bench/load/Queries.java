@@ -15,6 +15,8 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -37,12 +39,17 @@ public final class Queries {
     private static final double PROBE_PATIENCE_S = 60;
     private static final double GOOD_WITHIN_S = 1;
     private static final List<SearchKind> SEARCHES = List.of(SearchKind.values());
+    private static final List<String> KINDS = Stream.concat(
+                    Stream.of("get", "read_own_write"), SEARCHES.stream().map(kind -> kind.name().toLowerCase(Locale.ROOT)))
+            .toList();
 
     private record Probe(int shard, double dueS) {}
 
     private final Stage stage;
     private final LoadClients traffic;
-    private final Waits waits = new Waits();
+    /** In the order of {@link #KINDS}. */
+    private final List<Waits> waits = Stream.generate(Waits::new).limit(KINDS.size()).toList();
+
     private final Waits good = new Waits();
     private final Waits failures = new Waits();
     private final Waits flooded = new Waits();
@@ -105,8 +112,21 @@ public final class Queries {
     }
 
     /** A query that failed has an infinite wait. */
-    public Waits waits() {
+    public List<Waits> waits() {
         return waits;
+    }
+
+    /** The {@link #waits} of each kind of query in the mix. */
+    public Map<String, Waits> waitsByKind() {
+        Map<String, Waits> byKind = new LinkedHashMap<>();
+        Scenario.Queries spec = stage.scenario().queries();
+        double[] shares = spec == null ? new double[0] : shares(spec.mix()).toArray();
+        IntStream.range(0, shares.length).filter(kind -> shares[kind] > 0).forEach(kind -> byKind.put(KINDS.get(kind), waits.get(kind)));
+        return byKind;
+    }
+
+    private static DoubleStream shares(Scenario.QueryMix mix) {
+        return DoubleStream.concat(DoubleStream.of(mix.get(), mix.readOwnWrite()), SEARCHES.stream().mapToDouble(mix::share));
     }
 
     /** The waits of the queries that were answered rightly within a second. Gets count once the replay has judged them. */
@@ -138,10 +158,7 @@ public final class Queries {
 
     private void ask(Scenario.Queries spec) throws InterruptedException {
         SplittableRandom random = stage.random("queries");
-        Scenario.QueryMix mix = spec.mix();
-        Weighted kinds = new Weighted(DoubleStream.concat(
-                DoubleStream.of(mix.get(), mix.readOwnWrite()),
-                SEARCHES.stream().mapToDouble(mix::share)));
+        Weighted kinds = new Weighted(shares(spec.mix()));
         Catalog catalog = stage.workload().catalog();
         int asked = 0;
         double endS = stage.scenario().durationS();
@@ -158,8 +175,9 @@ public final class Queries {
                 continue;
             }
             stage.clock().sleepUntil(dueS);
+            Waits own = waits.get(kind);
             if (!room.tryAcquire()) {
-                fail(dueS, MOST_IN_FLIGHT + " queries were unanswered");
+                fail(own, dueS, MOST_IN_FLIGHT + " queries were unanswered");
                 continue;
             }
             HttpApi api = traffic.asker(asked++);
@@ -167,13 +185,13 @@ public final class Queries {
                 try {
                     double fromS = kind == 1 ? writeOwn(write, dueS) : dueS;
                     if (kind <= 1) {
-                        get(api, write, dueS, fromS);
+                        get(api, write, own, dueS, fromS);
                     } else {
-                        search(api, search, dueS);
+                        search(api, search, own, dueS);
                     }
                 } catch (Failure failure) {
                     failures.record(dueS, stage.clock().nowS() - dueS, 1);
-                    fail(dueS, failure.getMessage());
+                    fail(own, dueS, failure.getMessage());
                 } finally {
                     room.release();
                 }
@@ -192,14 +210,14 @@ public final class Queries {
         return stage.clock().nowS();
     }
 
-    private void get(HttpApi api, Workload.Drawn key, double dueS, double fromS) throws InterruptedException {
+    private void get(HttpApi api, Workload.Drawn key, Waits own, double dueS, double fromS) throws InterruptedException {
         Replay replay = stage.history().of(key.shard()).replay();
         Replay.Get get = replay.calling(key.write().id());
         try {
             Optional<JsonNode> answer =
                     Calls.await(api.get(stage.index(), key.write().id()));
             double tookS = stage.clock().nowS() - fromS;
-            waits.record(dueS, tookS, 1);
+            own.record(dueS, tookS, 1);
             replay.returned(
                     get,
                     answer.map(HashedDocument::fingerprintOfHit).orElse(HashedDocument.ABSENT),
@@ -210,10 +228,10 @@ public final class Queries {
         }
     }
 
-    private void search(HttpApi api, String body, double dueS) throws InterruptedException {
+    private void search(HttpApi api, String body, Waits own, double dueS) throws InterruptedException {
         JsonNode answer = Calls.await(api.search(stage.index(), body));
         double tookS = stage.clock().nowS() - dueS;
-        waits.record(dueS, tookS, 1);
+        own.record(dueS, tookS, 1);
         if (!stage.workload().catalog().isGenerated()
                 || stage.verdict().check(Promise.HITS_MATCH_THEIR_SEARCH, flawIn(answer, body))) {
             wasRight(dueS, tookS);
@@ -231,8 +249,8 @@ public final class Queries {
         }
     }
 
-    private void fail(double dueS, String cause) {
-        waits.record(dueS, Double.POSITIVE_INFINITY, 1);
+    private void fail(Waits own, double dueS, String cause) {
+        own.record(dueS, Double.POSITIVE_INFINITY, 1);
         if (firstFailure.isEmpty()) {
             firstFailure = cause;
         }

@@ -3,6 +3,8 @@ package dev.shardlog.bench.metrics;
 import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.LoadClients;
+import dev.shardlog.bench.nodes.Nodes;
+import dev.shardlog.bench.nodes.ThreadTime;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.runtime.Condition;
 import java.util.HashMap;
@@ -11,12 +13,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Samples what the nodes and the clients count, twice a second. */
 public final class Gauges {
     private static final double PERIOD_S = 0.5;
+    /** Each thread has a file of its own to read. */
+    private static final double THREADS_PERIOD_S = 5;
 
     private final Stage stage;
     private final LoadClients traffic;
@@ -29,13 +32,15 @@ public final class Gauges {
     private final Counter bytes = new Counter();
     private final Counter attempts = new Counter();
     private final Counter writes = new Counter();
-    private final Supplier<Map<String, Long>> residentBytes;
+    private final Map<String, Counter> threadMicros = new ConcurrentSkipListMap<>();
+    private final Optional<Nodes> processes;
+    private double threadsReadS = Double.NEGATIVE_INFINITY;
 
-    /** {@code residentBytes} gives the memory in use by role, where that can be known. */
-    public Gauges(Stage stage, LoadClients traffic, Supplier<Map<String, Long>> residentBytes) {
+    /** Memory and threads are known only of {@code processes} that the run has started. */
+    public Gauges(Stage stage, LoadClients traffic, Optional<Nodes> processes) {
         this.stage = stage;
         this.traffic = traffic;
-        this.residentBytes = residentBytes;
+        this.processes = processes;
     }
 
     public void watch() throws InterruptedException {
@@ -58,7 +63,8 @@ public final class Gauges {
 
     private void sample() throws InterruptedException {
         sampleClients();
-        Map<String, Long> resident = residentBytes.get();
+        processes.ifPresent(this::sampleThreads);
+        Map<String, Long> resident = processes.map(Nodes::residentBytes).orElse(Map.of());
         resident.forEach((role, bytes) -> peakResidentBytes.merge(role, bytes, Math::max));
         if (!resident.isEmpty()) {
             peakResidentBytes.merge("all", resident.values().stream().reduce(0L, Long::sum), Math::max);
@@ -82,6 +88,16 @@ public final class Gauges {
         });
     }
 
+    private void sampleThreads(Nodes nodes) {
+        double nowS = stage.clock().nowS();
+        if (Math.abs(nowS - threadsReadS) >= THREADS_PERIOD_S) {
+            threadsReadS = nowS;
+            nodes.threadTimes().stream()
+                    .collect(Collectors.groupingBy(ThreadTime::kind, Collectors.toMap(ThreadTime::id, ThreadTime::micros, Math::max)))
+                    .forEach((kind, readings) -> threadMicros.computeIfAbsent(kind, absent -> new Counter()).sample(nowS, readings));
+        }
+    }
+
     /** One figure of each node that reports it, by the node's name. */
     public static Map<String, Long> figures(List<Status.NodeView> nodes, String figure) {
         Map<String, Long> found = new HashMap<>();
@@ -92,8 +108,17 @@ public final class Gauges {
 
     /** CPU seconds by role. */
     Map<String, Double> coreSeconds(double fromS, double toS) {
+        return seconds(cpuMicros, fromS, toS);
+    }
+
+    /** CPU seconds by {@link ThreadTime#kind}. */
+    Map<String, Double> threadSeconds(double fromS, double toS) {
+        return seconds(threadMicros, fromS, toS);
+    }
+
+    private static Map<String, Double> seconds(Map<String, Counter> micros, double fromS, double toS) {
         Map<String, Double> seconds = new TreeMap<>();
-        cpuMicros.forEach((role, counter) -> seconds.put(role, counter.between(fromS, toS) / 1e6));
+        micros.forEach((name, counter) -> seconds.put(name, counter.between(fromS, toS) / 1e6));
         return seconds;
     }
 

@@ -37,6 +37,7 @@ public record Measures(
 
     private static final double BEFORE_SEAL_S = 1;
     private static final double AFTER_SEAL_S = 2;
+    private static final double LEAST_THREAD_SHARE = 0.005;
     private static final double FOR_EVER = Double.POSITIVE_INFINITY;
 
     /** What a metric is taken over. */
@@ -84,6 +85,11 @@ public record Measures(
         Map<String, Double> coreSeconds = gauges.coreSeconds(fullS, loadS);
         double allCoreSeconds = sum(coreSeconds);
         coreSeconds.forEach((role, seconds) -> all.put("cpu_cores." + role, new Worst(seconds / (loadS - fullS))));
+        gauges.threadSeconds(fullS, loadS).forEach((kind, seconds) -> {
+            if (seconds >= LEAST_THREAD_SHARE * allCoreSeconds) {
+                all.put("cpu_cores." + kind, new Worst(seconds / (loadS - fullS)));
+            }
+        });
         all.put("cpu_cores.all", new Worst(allCoreSeconds / (loadS - fullS)));
         all.put("generator_cpu_cores", new Total(gauges.ownCoreSeconds(fullS, loadS) / (loadS - fullS)));
         gauges.peakResidentBytes()
@@ -102,6 +108,8 @@ public record Measures(
         for (Metric metric : Metric.values()) {
             all.put(metric.label(), of(metric, Scope.WHOLE, () -> acks));
         }
+        queries.waitsByKind().forEach((kind, waits) ->
+                all.put(Metric.QUERY_P99_MS.label() + "." + kind, quantile(0.99, Spread.of(List.of(waits), 0, FOR_EVER))));
         steady(fullS, loadS).forEach((backend, ms) -> all.put("steady_worst_shard_p99_ms." + backend, new Worst(ms)));
         for (Event event : stage.scenario().timeline()) {
             Scope own = new Scope(0, FOR_EVER, Optional.of(event.id()), Set.of());
@@ -148,7 +156,7 @@ public record Measures(
                 Spread asked = asked(scope);
                 yield new Ratio((double) asked.unfinished(), (double) asked.count());
             }
-            case QUERY_WORST_SECOND_P99_MS -> worstSecondP99(List.of(queries.waits()), fromS, toS);
+            case QUERY_WORST_SECOND_P99_MS -> worstSecondP99(queries.waits(), fromS, toS);
             case QUERY_REFUSAL_P99_MS -> quantile(0.99, Spread.of(List.of(queries.failures()), fromS, toS));
             case QUERY_GOODPUT_PER_S ->
                 perSecond(queries.good(), stage.scenario().queries() != null, fromS, toS);
@@ -192,7 +200,7 @@ public record Measures(
     }
 
     private Spread asked(Scope scope) {
-        return Spread.of(List.of(queries.waits()), scope.fromS(), scope.toS());
+        return Spread.of(queries.waits(), scope.fromS(), scope.toS());
     }
 
     private double join(Scope scope) {

@@ -213,6 +213,11 @@ public final class BenchNode {
         }
     }
 
+    List<ThreadTime> threadTimes() {
+        ProcessHandle running = process;
+        return running == null ? List.of() : ThreadTime.of(running.pid(), role().label(), name());
+    }
+
     /** From now on, the end of its process is no death. */
     synchronized void retire() {
         boolean _ = isRunning();

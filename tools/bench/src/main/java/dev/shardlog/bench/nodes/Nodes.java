@@ -114,6 +114,10 @@ public final class Nodes {
         return bytes;
     }
 
+    public List<ThreadTime> threadTimes() {
+        return all.stream().flatMap(node -> node.threadTimes().stream()).toList();
+    }
+
     public void judge(Verdict verdict) {
         for (BenchNode node : Stream.concat(all.stream(), removed.stream()).toList()) {
             List<String> deaths = node.deaths();

@@ -35,6 +35,12 @@ public final class Curve {
         return points[points.length - 1][1];
     }
 
+    Curve times(double factor) {
+        return new Curve(Arrays.stream(points)
+                .map(point -> new double[] {point[0], point[1] * factor})
+                .toArray(double[][]::new));
+    }
+
     public double peak() {
         return peak;
     }

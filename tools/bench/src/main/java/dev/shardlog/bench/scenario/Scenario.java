@@ -63,6 +63,13 @@ public record Scenario(
         Rules.references(timeline, checks);
     }
 
+    /** The same, with the rates of writes and of queries multiplied. */
+    public Scenario scaled(double factor) {
+        Rules.that(factor > 0 && Double.isFinite(factor), "the scale must be a positive number");
+        Queries asked = queries == null ? null : new Queries(queries.rate().times(factor), queries.mix(), queries.flood());
+        return new Scenario(name, seed, durationS, cluster, objectStore, rate.times(factor), keys, catalog, sizes, producers, asked, consumers, timeline, checks);
+    }
+
     /** Whether a check names this metric. */
     public boolean limits(Metric metric) {
         return checks.stream().anyMatch(check -> check.metric() == metric);
