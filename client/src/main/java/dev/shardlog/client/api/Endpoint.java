@@ -71,7 +71,8 @@ final class Endpoint {
         }
         this.http = http;
         int usualPort = url.getScheme().equals("https") ? 443 : 80;
-        this.address = new Address(url.getHost().replaceAll("[\\[\\]]", ""), url.getPort() < 0 ? usualPort : url.getPort());
+        this.address =
+                new Address(url.getHost().replaceAll("[\\[\\]]", ""), url.getPort() < 0 ? usualPort : url.getPort());
         this.basePath = url.getRawPath().replaceAll("/+$", "");
         this.base = shown.replaceAll("/+$", "");
         this.authorization = "Bearer " + token;
@@ -149,12 +150,9 @@ final class Endpoint {
     }
 
     @SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
-    private CompletableFuture<Response> exchange(
-            Request request, Duration timeout, boolean lastResort) {
-        CompletableFuture<Response> exchange =
-                http.send(address, request);
-        CompletableFuture<Response> answer =
-                exchange.copy().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    private CompletableFuture<Response> exchange(Request request, Duration timeout, boolean lastResort) {
+        CompletableFuture<Response> exchange = http.send(address, request);
+        CompletableFuture<Response> answer = exchange.copy().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
         if (!lastResort) {
             unanswered.add(answer);
             watch();
@@ -177,10 +175,10 @@ final class Endpoint {
         return Tls.distrust(cause)
                 .map(why -> new Failure(why.kind(), base + ": " + why.getMessage()))
                 .orElseGet(() -> switch (cause) {
-            case ConnectException _ -> Failure.retryable("cannot connect to " + base);
-            case TimeoutException _ -> Failure.unknown(base + " does not answer");
-            default -> Failure.unknown("the connection to " + base + " broke: " + cause.getMessage());
-        });
+                    case ConnectException _ -> Failure.retryable("cannot connect to " + base);
+                    case TimeoutException _ -> Failure.unknown(base + " does not answer");
+                    default -> Failure.unknown("the connection to " + base + " broke: " + cause.getMessage());
+                });
     }
 
     /** One timer per node, not per request, runs while anything is unanswered. */
@@ -208,21 +206,19 @@ final class Endpoint {
         long startedNs = System.nanoTime();
         probedNs = startedNs;
         CompletableFuture<Response> exchange = http.send(address, request("GET", "/", Map.of(), new byte[0]));
-        exchange.orTimeout(PROBE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-                .whenComplete((response, error) -> {
-                    if (error == null) {
-                        aliveNs = System.nanoTime();
-                        // A distant node is late only by its own measure.
-                        lateProbeNs =
-                                Math.clamp(3 * (System.nanoTime() - startedNs), LEAST_LATE_PROBE_NS, PROBE_GAP_NS);
-                    }
-                    suspects = error != null && heardNs - startedNs < 0;
-                    probing.set(false);
-                    if (suspects) {
-                        // These go first, or they would get the turns that the others give up.
-                        unsent.forEach(turn -> turn.completeExceptionally(new TimeoutException()));
-                        unanswered.forEach(answer -> answer.completeExceptionally(new TimeoutException()));
-                    }
-                });
+        exchange.orTimeout(PROBE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).whenComplete((response, error) -> {
+            if (error == null) {
+                aliveNs = System.nanoTime();
+                // A distant node is late only by its own measure.
+                lateProbeNs = Math.clamp(3 * (System.nanoTime() - startedNs), LEAST_LATE_PROBE_NS, PROBE_GAP_NS);
+            }
+            suspects = error != null && heardNs - startedNs < 0;
+            probing.set(false);
+            if (suspects) {
+                // These go first, or they would get the turns that the others give up.
+                unsent.forEach(turn -> turn.completeExceptionally(new TimeoutException()));
+                unanswered.forEach(answer -> answer.completeExceptionally(new TimeoutException()));
+            }
+        });
     }
 }

@@ -107,7 +107,8 @@ public final class HttpApi implements AutoCloseable {
         }
         this.http = new HttpConnections("https".equals(urls.getFirst().getScheme()) ? Tls.client(trust) : Tls.OFF);
         try {
-            this.endpoints = urls.stream().map(url -> new Endpoint(http, url, token)).toList();
+            this.endpoints =
+                    urls.stream().map(url -> new Endpoint(http, url, token)).toList();
         } catch (Failure wrongUrl) {
             http.close();
             throw wrongUrl;
@@ -441,15 +442,19 @@ public final class HttpApi implements AutoCloseable {
         long sentNs = System.nanoTime();
         int read = call.hedged() ? 1 : 0;
         endpoint.reads.addAndGet(read);
-        endpoint.send(endpoint.request(call.method(), call.path(), headers, call.body()), call.timeout(), rest.isEmpty(), call.polls(), () -> !ended.get())
+        endpoint.send(
+                        endpoint.request(call.method(), call.path(), headers, call.body()),
+                        call.timeout(),
+                        rest.isEmpty(),
+                        call.polls(),
+                        () -> !ended.get())
                 .handle((response, error) -> {
                     endpoint.reads.addAndGet(-read);
                     if (error == null && response.status() / 100 == 2) {
                         return result.complete(response.body());
                     }
-                    Failure failure = error == null
-                            ? ApiError.failureOf(response.status(), response.body())
-                            : Failure.of(error);
+                    Failure failure =
+                            error == null ? ApiError.failureOf(response.status(), response.body()) : Failure.of(error);
                     if (copies != null && failure.kind() == Failure.Kind.UNKNOWN) {
                         copies.inDoubt().set(true);
                     }

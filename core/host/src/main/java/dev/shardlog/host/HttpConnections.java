@@ -110,7 +110,8 @@ public final class HttpConnections implements AutoCloseable {
                 pool.resolver().run(() -> new InetSocketAddress(to.host(), to.port())),
                 resolved -> {
                     Line line = new Line(pool);
-                    ChannelFuture connected = Sockets.connect(loop, resolved, CONNECT_TIMEOUT, () -> tls.dial(to), line);
+                    ChannelFuture connected =
+                            Sockets.connect(loop, resolved, CONNECT_TIMEOUT, () -> tls.dial(to), line);
                     onceOpen(connected, first, () -> {
                         SslHandler ssl = connected.channel().pipeline().get(SslHandler.class);
                         onceOpen(ssl == null ? connected : ssl.handshakeFuture(), first, () -> line.carry(first));
@@ -172,10 +173,7 @@ public final class HttpConnections implements AutoCloseable {
             });
             Request request = exchange.request();
             FullHttpRequest message = new DefaultFullHttpRequest(
-                    HttpVersion.HTTP_1_1,
-                    request.method(),
-                    request.target(),
-                    Unpooled.wrappedBuffer(request.body()));
+                    HttpVersion.HTTP_1_1, request.method(), request.target(), Unpooled.wrappedBuffer(request.body()));
             request.headers().forEach(message.headers()::set);
             Address to = pool.address();
             message.headers().set(HttpHeaderNames.HOST, NetUtil.toSocketAddressString(to.host(), to.port()));

@@ -168,7 +168,12 @@ final class Peer {
 
         @SuppressWarnings("FutureReturnValueIgnored") // The listener handles the outcome.
         private void connect(InetSocketAddress resolved) {
-            Sockets.connect(loop, resolved, loop.timings().dial(), () -> dialer.tls().dial(address), this)
+            Sockets.connect(
+                            loop,
+                            resolved,
+                            loop.timings().dial(),
+                            () -> dialer.tls().dial(address),
+                            this)
                     .addListener(attempt -> {
                         if (!attempt.isSuccess()) {
                             close(Failure.unknown(Sockets.describe(attempt.cause())));

@@ -74,12 +74,15 @@ final class Sockets {
     }
 
     static ChannelFuture connect(
-            EventLoop loop, InetSocketAddress to, Duration timeout, Supplier<List<ChannelHandler>> tls, ChannelHandler handler) {
+            EventLoop loop,
+            InetSocketAddress to,
+            Duration timeout,
+            Supplier<List<ChannelHandler>> tls,
+            ChannelHandler handler) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.netty())
                 .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int)
-                        timeout.toMillis())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) timeout.toMillis())
                 .handler(pipeline(tls, channel -> List.of(new SelfConnectionGuard(), handler)));
         if (EPOLL) {
             // TCP backs off for minutes when packets vanish. A new connection notices a healed network within one dial.

@@ -10,6 +10,7 @@ import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.SwitchOrder;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.cluster.SegmentAges;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
@@ -146,6 +147,9 @@ class PlansTest {
             cluster.fill(0, 5);
             cluster.cut(0, "brokers");
             cluster.checkpoint(0);
+            cluster.apply(SegmentAges.of(cluster.state()).commit());
+            cluster.apply(
+                    new SegmentAges(cluster.state(), cluster.state().settings().retentionMillis() + 1).commit());
             List.of("indexer-1", "indexer-2")
                     .forEach(name -> cluster.apply(new ConsumerCommand.Pass(name, 0, Map.of(0, 5L))));
         });

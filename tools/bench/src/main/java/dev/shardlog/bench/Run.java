@@ -13,7 +13,6 @@ import dev.shardlog.bench.metrics.Gauges;
 import dev.shardlog.bench.metrics.Measures;
 import dev.shardlog.bench.metrics.Spread;
 import dev.shardlog.bench.metrics.Waits;
-import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.scenario.Metric;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.timeline.Faults;
@@ -88,8 +87,7 @@ public final class Run {
         this.indexed = indexed;
         auditor = new Auditor(stage, indexed, site.nodes().isEmpty());
         switches = new Switches(stage, first);
-        gauges = new Gauges(
-                stage, traffic, site.nodes());
+        gauges = new Gauges(stage, traffic, site.nodes());
         queries = new Queries(stage, traffic);
         meeting = new Meeting(stage);
         timeline =

@@ -14,8 +14,8 @@ import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,7 +40,8 @@ public final class Queries {
     private static final double GOOD_WITHIN_S = 1;
     private static final List<SearchKind> SEARCHES = List.of(SearchKind.values());
     private static final List<String> KINDS = Stream.concat(
-                    Stream.of("get", "read_own_write"), SEARCHES.stream().map(kind -> kind.name().toLowerCase(Locale.ROOT)))
+                    Stream.of("get", "read_own_write"),
+                    SEARCHES.stream().map(kind -> kind.name().toLowerCase(Locale.ROOT)))
             .toList();
 
     private record Probe(int shard, double dueS) {}
@@ -48,7 +49,8 @@ public final class Queries {
     private final Stage stage;
     private final LoadClients traffic;
     /** In the order of {@link #KINDS}. */
-    private final List<Waits> waits = Stream.generate(Waits::new).limit(KINDS.size()).toList();
+    private final List<Waits> waits =
+            Stream.generate(Waits::new).limit(KINDS.size()).toList();
 
     private final Waits good = new Waits();
     private final Waits failures = new Waits();
@@ -121,12 +123,16 @@ public final class Queries {
         Map<String, Waits> byKind = new LinkedHashMap<>();
         Scenario.Queries spec = stage.scenario().queries();
         double[] shares = spec == null ? new double[0] : shares(spec.mix()).toArray();
-        IntStream.range(0, shares.length).filter(kind -> shares[kind] > 0).forEach(kind -> byKind.put(KINDS.get(kind), waits.get(kind)));
+        IntStream.range(0, shares.length)
+                .filter(kind -> shares[kind] > 0)
+                .forEach(kind -> byKind.put(KINDS.get(kind), waits.get(kind)));
         return byKind;
     }
 
     private static DoubleStream shares(Scenario.QueryMix mix) {
-        return DoubleStream.concat(DoubleStream.of(mix.get(), mix.readOwnWrite()), SEARCHES.stream().mapToDouble(mix::share));
+        return DoubleStream.concat(
+                DoubleStream.of(mix.get(), mix.readOwnWrite()),
+                SEARCHES.stream().mapToDouble(mix::share));
     }
 
     /** The waits of the queries that were answered rightly within a second. Gets count once the replay has judged them. */
@@ -210,7 +216,8 @@ public final class Queries {
         return stage.clock().nowS();
     }
 
-    private void get(HttpApi api, Workload.Drawn key, Waits own, double dueS, double fromS) throws InterruptedException {
+    private void get(HttpApi api, Workload.Drawn key, Waits own, double dueS, double fromS)
+            throws InterruptedException {
         Replay replay = stage.history().of(key.shard()).replay();
         Replay.Get get = replay.calling(key.write().id());
         try {

@@ -93,8 +93,11 @@ public final class Gauges {
         if (Math.abs(nowS - threadsReadS) >= THREADS_PERIOD_S) {
             threadsReadS = nowS;
             nodes.threadTimes().stream()
-                    .collect(Collectors.groupingBy(ThreadTime::kind, Collectors.toMap(ThreadTime::id, ThreadTime::micros, Math::max)))
-                    .forEach((kind, readings) -> threadMicros.computeIfAbsent(kind, absent -> new Counter()).sample(nowS, readings));
+                    .collect(Collectors.groupingBy(
+                            ThreadTime::kind, Collectors.toMap(ThreadTime::id, ThreadTime::micros, Math::max)))
+                    .forEach((kind, readings) -> threadMicros
+                            .computeIfAbsent(kind, absent -> new Counter())
+                            .sample(nowS, readings));
         }
     }
 

@@ -108,8 +108,10 @@ public record Measures(
         for (Metric metric : Metric.values()) {
             all.put(metric.label(), of(metric, Scope.WHOLE, () -> acks));
         }
-        queries.waitsByKind().forEach((kind, waits) ->
-                all.put(Metric.QUERY_P99_MS.label() + "." + kind, quantile(0.99, Spread.of(List.of(waits), 0, FOR_EVER))));
+        queries.waitsByKind()
+                .forEach((kind, waits) -> all.put(
+                        Metric.QUERY_P99_MS.label() + "." + kind,
+                        quantile(0.99, Spread.of(List.of(waits), 0, FOR_EVER))));
         steady(fullS, loadS).forEach((backend, ms) -> all.put("steady_worst_shard_p99_ms." + backend, new Worst(ms)));
         for (Event event : stage.scenario().timeline()) {
             Scope own = new Scope(0, FOR_EVER, Optional.of(event.id()), Set.of());

@@ -46,6 +46,8 @@ public record ThreadTime(String kind, String id, long micros) {
         String[] fields = stat.substring(close + 2).split(" ", -1);
         long ticks = Long.parseLong(fields[USER_TICKS]) + Long.parseLong(fields[USER_TICKS + 1]);
         return new ThreadTime(
-                role + "." + (name.isEmpty() ? "loop" : name), stat.substring(0, open).strip(), ticks * MICROS_PER_TICK);
+                role + "." + (name.isEmpty() ? "loop" : name),
+                stat.substring(0, open).strip(),
+                ticks * MICROS_PER_TICK);
     }
 }

@@ -66,8 +66,23 @@ public record Scenario(
     /** The same, with the rates of writes and of queries multiplied. */
     public Scenario scaled(double factor) {
         Rules.that(factor > 0 && Double.isFinite(factor), "the scale must be a positive number");
-        Queries asked = queries == null ? null : new Queries(queries.rate().times(factor), queries.mix(), queries.flood());
-        return new Scenario(name, seed, durationS, cluster, objectStore, rate.times(factor), keys, catalog, sizes, producers, asked, consumers, timeline, checks);
+        Queries asked =
+                queries == null ? null : new Queries(queries.rate().times(factor), queries.mix(), queries.flood());
+        return new Scenario(
+                name,
+                seed,
+                durationS,
+                cluster,
+                objectStore,
+                rate.times(factor),
+                keys,
+                catalog,
+                sizes,
+                producers,
+                asked,
+                consumers,
+                timeline,
+                checks);
     }
 
     /** Whether a check names this metric. */

@@ -74,9 +74,14 @@ class ScenarioFileTest {
 
     @Test
     void aScaleMultipliesBothRates() {
-        Scenario scaled = ScenarioFile.read(SMOKE, List.of("rate=[[0, 100], [9, 800]]", "queries.rate=[[0, 40]]")).scaled(0.25);
+        Scenario scaled = ScenarioFile.read(SMOKE, List.of("rate=[[0, 100], [9, 800]]", "queries.rate=[[0, 40]]"))
+                .scaled(0.25);
 
-        assertThat(List.of(scaled.rate().at(0), scaled.rate().at(9), scaled.queries().rate().at(0))).containsExactly(25.0, 200.0, 10.0);
+        assertThat(List.of(
+                        scaled.rate().at(0),
+                        scaled.rate().at(9),
+                        scaled.queries().rate().at(0)))
+                .containsExactly(25.0, 200.0, 10.0);
     }
 
     @Test
