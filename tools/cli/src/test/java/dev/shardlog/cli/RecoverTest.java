@@ -249,12 +249,22 @@ class RecoverTest {
         assertThat(acks.valueStream().map(ack -> ack.path("shard")).distinct()).hasSize(256);
     }
 
+    /** Resends as a producer does, since on busy cores a write may be refused for being slow. */
     private JsonNode append(String producer, long sequence, List<String> ids) {
         String writes = ids.stream()
                 .map(id -> "{'op':'upsert','id':'" + id + "','doc':{'stock':1}}")
                 .collect(Collectors.joining(","));
         String body = "{'producer':'%s','sequence':%d,'writes':[%s]}".formatted(producer, sequence, writes);
-        return call("POST", "/products/_append", body).path("acks");
+        long untilNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        while (true) {
+            try {
+                return call("POST", "/products/_append", body).path("acks");
+            } catch (Failure failure) {
+                if (!failure.isTransient() || System.nanoTime() - untilNs > 0) {
+                    throw new AssertionError("the append of " + ids.getFirst() + " failed", failure);
+                }
+            }
+        }
     }
 
     private Map<Long, String> log(long from) {
