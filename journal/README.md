@@ -97,6 +97,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Limits that come back](limits-that-come-back.md) | The metadata commits a stretch of positions, so replicas refuse alike |
 | [Tied hits](tied-hits.md) | A hash of the id orders them |
 | [The memory of searches](search-memory.md) | One pool for the node, counted while answers are built |
+| [Settings, analysers and dynamic rules](index-declarations.md) | Nothing that is declared later changes what became of an earlier write |
 | [Rebuilding a replica](rebuilding-replicas.md) | Each source is tried in turn |
 | [Ambiguous files](ambiguous-files.md) | `load` refuses by name where it would have to guess |
 

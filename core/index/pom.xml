@@ -37,6 +37,10 @@
       <artifactId>zstd-jni</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-testkit</artifactId>
       <scope>test</scope>

@@ -85,7 +85,7 @@ record SearchRequest(
                 Json.write(queries),
                 columns,
                 nowMillis,
-                !readers.isEmpty() && readers.getFirst().hasLeftUnread());
+                readers.stream().anyMatch(QueryParser::hasLeftUnread));
         return new SearchRequest(
                 new Search(scopes, page, FetchOptions.parse(json, page), aggregations, plan),
                 mappings.stream().map(Mapping::name).toList(),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.values.FieldType;
@@ -74,15 +75,15 @@ class RequestsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            {"settings": {"refresh_interval": "1s"}}                                | [refresh_interval]
-            {"mappings": {"dynamic": "strict"}}                                     | [dynamic]
+            {"settings": {"sort.field": "a", "blocks.write": true}}                 | value; the setting [blocks.write]
+            {"mappings": {"dynamic": "always"}}                                     | [dynamic]
             {"mappings": {"properties": {"a": {"type": "geo_point"}}}}              | [geo_point]
-            {"mappings": {"properties": {"a": {"type": "text", "norms": false}}}}   | [norms]
+            {"mappings": {"properties": {"a": {"type": "text", "store": true}}}}    | [store]
             {"mappings": {"properties": {"a": {"type": "long"}, "a.b": {}}}}        | [a] is defined in two ways
             {"mappings": {"properties": {"_id": {"type": "keyword"}}}}              | metadata field
             """)
     void aBadMappingIsRefusedByName(String request, String cause) {
-        assertThatThrownBy(() -> MappingJson.parse(json(request)))
+        assertThatThrownBy(() -> Declaration.ofNewIndex(json(request)))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining(cause);
     }

@@ -23,6 +23,7 @@ import dev.shardlog.gateway.documents.GetEndpoints;
 import dev.shardlog.gateway.documents.IndexEndpoints;
 import dev.shardlog.gateway.documents.ReplicaEndpoints;
 import dev.shardlog.gateway.documents.SearchEndpoints;
+import dev.shardlog.gateway.documents.StatsEndpoints;
 import dev.shardlog.gateway.http.Arrival;
 import dev.shardlog.gateway.http.Arrivals;
 import dev.shardlog.gateway.http.Authorization;
@@ -38,7 +39,9 @@ import dev.shardlog.gateway.log.WriteEndpoints;
 import dev.shardlog.gateway.operate.ChangeEndpoints;
 import dev.shardlog.gateway.operate.ClusterEndpoints;
 import dev.shardlog.gateway.operate.FullDisks;
+import dev.shardlog.gateway.operate.HealthEndpoint;
 import dev.shardlog.gateway.operate.Metrics;
+import dev.shardlog.gateway.operate.NodeEndpoints;
 import dev.shardlog.gateway.operate.PlanEndpoints;
 import dev.shardlog.gateway.operate.SettingsEndpoints;
 import dev.shardlog.gateway.operate.SwitchEndpoint;
@@ -134,7 +137,8 @@ public final class Gateway implements HttpServer.Handler {
         routes.add(ANY_TOKEN, "GET /", call -> completedFuture(about.get()));
         routes.add(MONITOR, "GET /metrics", metrics::scrape);
         routes.add(ANY_TOKEN, "GET /_cluster/version", nodes::version, "local");
-        routes.add(MONITOR, "GET /_cluster/health", nodes::health);
+        new HealthEndpoint(loop, surveyor, offload).addTo(routes);
+        new NodeEndpoints(node, surveyor).addTo(routes);
         routes.add(MONITOR, "GET /_cluster/status", nodes::status);
         routes.add(
                 OPERATE,
@@ -208,9 +212,11 @@ public final class Gateway implements HttpServer.Handler {
         routes.add(READ, "GET,POST /_refresh", replicas::refresh);
         routes.add(READ, "GET,POST /{index}/_refresh", replicas::refresh);
         new CreationCheck(search.documents()).start();
-        IndexEndpoints.addTo(routes, operators, new IndexClient(search.documents(), new DropLog(cluster)));
+        IndexClient indexes = new IndexClient(search.documents(), new DropLog(cluster));
+        IndexEndpoints.addTo(routes, operators, indexes);
+        new StatsEndpoints(indexes, search.searching()).addTo(routes, admission);
         new GetEndpoints(search.documents(), offload).addTo(routes, admission);
-        new ActionEndpoints(loop, metadata, cluster, search.documents(), offload).addTo(routes);
+        new ActionEndpoints(loop, metadata, cluster, search.documents(), offload).addTo(routes, search);
         new SearchEndpoints(loop, search, offload).addTo(routes, admission);
     }
 

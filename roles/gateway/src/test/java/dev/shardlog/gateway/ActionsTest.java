@@ -150,7 +150,7 @@ class ActionsTest {
         served.send("POST", "/things/_bulk", BULK + "{'index':{'pipeline':'p'}}\n{}\n")
                 .isRefusal(400, "line 5: [pipeline]");
         served.send("POST", "/things/_bulk", BULK + "{'index':{}}\n").isRefusal(400, "document is missing");
-        served.send("PUT", "/things", "{'settings':{'number_of_shards':1}}").isRefusal(400, "[number_of_shards]");
+        served.send("PUT", "/things", "{'settings':{'sort.field':'n'}}").isRefusal(400, "[sort.field]");
         served.send("DELETE", "/thing*", "").isRefusal(400, "pattern");
         served.send("POST", "/_log/_rejections", "{'acks':[{'shard':0}]}").isRefusal(400, "'position'");
 

@@ -42,9 +42,16 @@ class HealthTest {
 
     @Test
     void greenWhenEveryNodeIsUpAndCaughtUp() {
-        assertThat(served.get("/_cluster/health").text()).isEqualTo("{\"status\":\"green\",\"reasons\":[]}");
+        assertThat(served.get("/_cluster/health").text())
+                .startsWith("{\"status\":\"green\",\"reasons\":[],")
+                .contains("\"active_shards\":8,");
         served.change(cluster -> cluster.conditions.put("broker-2", new Condition("copying 3 segments", Map.of())));
         assertHealth(Color.YELLOW, "broker-2 waits: copying 3 segments");
+        assertThat(served.get("/_cluster/health?wait_for_status=yellow").status())
+                .isEqualTo(200);
+        assertThat(served.get("/_cluster/health?wait_for_status=green&timeout=1ms")
+                        .status())
+                .isEqualTo(408);
     }
 
     @Test

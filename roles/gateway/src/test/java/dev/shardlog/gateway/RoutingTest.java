@@ -53,8 +53,8 @@ class RoutingTest {
 
     @Test
     void namesWhatIsNotSupported() {
-        served.get("/_cat/indices").isRefusal(400, "GET /_cat/indices is not supported");
-        served.send("PUT", "/_template", "").isRefusal(400, "not supported");
+        served.get("/_cat/shards").isRefusal(400, "GET /_cat/shards is not supported");
+        served.send("PUT", "/_snapshot", "").isRefusal(400, "not supported");
         served.get("/_log/shards?colour=red").isRefusal(400, "'colour'");
         served.get("/_log/shards?tails=true&tails=false").isRefusal(400, "twice");
         served.get("/things/_doc/%ff").isRefusal(400, "UTF-8");

@@ -137,6 +137,7 @@ public final class Indexer {
                 open -> searchable(open.targets(), open.evenIfLagging())
                         .thenCompose(replicas -> searches.pin(open, replicas)));
         searches.pins().serveOn(network);
+        network.serve(IndexerMessages.Analyze.class, searches::analyze);
         network.serve(
                 IndexerMessages.LookUpWords.class,
                 asked -> searches.lookUp(asked, () -> searchable(asked.targets(), asked.evenIfLagging())));

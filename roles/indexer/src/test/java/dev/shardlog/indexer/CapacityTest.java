@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.documents.mapping.Capacity;
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.index.store.IndexStore;
@@ -113,7 +114,7 @@ class CapacityTest {
     void aFullShardRefusesNewDocumentsUntilSomeAreDeletedWheneverItRefreshes() throws Exception {
         Rig rig = new Rig(1, 1, 1);
         Mappings mappings = new Mappings();
-        List.of("a", "b").forEach(index -> rig.commit(mappings.extend(rig.state, index, Map.of())));
+        List.of("a", "b").forEach(index -> rig.commit(mappings.extend(rig.state, index, new Declaration(Map.of()))));
         NameChange deletion = new NameChange(rig.state);
         deletion.delete("a");
         rig.commit(deletion.command(new ProducerId(1, 1)));

@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Conditions;
@@ -27,7 +28,7 @@ class StoreTest {
     void aRoundThatFailedHalfWayIsNeverCommitted() throws IOException {
         Rig rig = new Rig(1, 1, 1);
         Mappings mappings = new Mappings();
-        rig.commit(mappings.extend(rig.state, "shop", Map.of()));
+        rig.commit(mappings.extend(rig.state, "shop", new Declaration(Map.of())));
         IndexStore store = Stores.open(rig, new ByteBuffersDirectory(), 10);
         Applier applier = new Applier(rig.state.layout().partitions().getFirst(), store, mappings);
         Write lamp = Write.upsert("shop", "lamp", "{}");
@@ -52,7 +53,9 @@ class StoreTest {
         Rig rig = new Rig(1, 1, 1);
         Mappings mappings = new Mappings();
         rig.commit(mappings.extend(
-                rig.state, "shop", DocumentWalker.check(new Mapping("shop", 0, Map.of()), bytes("{\"a.n\":1}"), 0)));
+                rig.state,
+                "shop",
+                new Declaration(DocumentWalker.check(new Mapping("shop", 0, Map.of()), bytes("{\"a.n\":1}"), 0))));
         IndexStore store = Stores.open(rig, new ByteBuffersDirectory(), 10);
         Applier applier = new Applier(rig.state.layout().partitions().getFirst(), store, mappings);
         Document misfit = new Document("lamp", 1, 0, bytes("{\"a.n\":\"no number\"}"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.LogRecord;
@@ -33,7 +34,7 @@ class UpgradeTest {
     void replicasThatDifferBecomeEqual(boolean logIsWhole) throws IOException {
         Rig rig = new Rig(1, 1, 2);
         List<LogRecord> log = rig.log.getFirst();
-        rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
+        rig.commit(new Mappings().extend(rig.state, "shop", new Declaration(Map.of())));
         AtomicBoolean upgraded = new AtomicBoolean();
         rig.bucket.refuse(call -> !upgraded.get());
         for (int replica = 1; replica <= 2; replica++) {
@@ -76,7 +77,7 @@ class UpgradeTest {
     void whatOnlyOneReplicaHadIsKept(int replicas, boolean writing) throws IOException {
         Rig rig = new Rig(1, 1, replicas, replicas, 1);
         List<LogRecord> log = rig.log.getFirst();
-        rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
+        rig.commit(new Mappings().extend(rig.state, "shop", new Declaration(Map.of())));
         AtomicBoolean upgraded = new AtomicBoolean();
         rig.bucket.refuse(call -> !upgraded.get());
         List<String> names = List.copyOf(rig.state.settings().expected(Role.INDEXER));
@@ -170,7 +171,7 @@ class UpgradeTest {
     private static Rig upgradedAfterOneSkipped(int skipper, Write last) throws IOException {
         Rig rig = new Rig(1, 1, 2);
         List<LogRecord> log = rig.log.getFirst();
-        rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
+        rig.commit(new Mappings().extend(rig.state, "shop", new Declaration(Map.of())));
         AtomicBoolean upgraded = new AtomicBoolean();
         rig.bucket.refuse(call -> !upgraded.get());
         for (int replica = 1; replica <= 2; replica++) {
@@ -196,7 +197,7 @@ class UpgradeTest {
     void filesThatAreComparedWithTheSnapshotCountTheirFields() throws IOException {
         Rig rig = new Rig(1, 1, 2);
         List<LogRecord> log = rig.log.getFirst();
-        rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
+        rig.commit(new Mappings().extend(rig.state, "shop", new Declaration(Map.of())));
         AtomicBoolean upgraded = new AtomicBoolean();
         rig.bucket.refuse(call -> !upgraded.get());
         int fields = 900;
@@ -240,7 +241,7 @@ class UpgradeTest {
         Rig rig = new Rig(1, 1, 1);
         rig.keepsWholeLog = true;
         List<LogRecord> log = rig.log.getFirst();
-        rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
+        rig.commit(new Mappings().extend(rig.state, "shop", new Declaration(Map.of())));
         AtomicBoolean upgraded = new AtomicBoolean();
         rig.bucket.refuse(call -> !upgraded.get());
         byte[] unchanged = ifSeqNo(0);
@@ -269,7 +270,7 @@ class UpgradeTest {
     void norIsOneThatTheOldFilesDoNotCover() {
         Rig rig = new Rig(1, 1, 1);
         List<LogRecord> log = rig.log.getFirst();
-        rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
+        rig.commit(new Mappings().extend(rig.state, "shop", new Declaration(Map.of())));
         byte[] empty = "{}".getBytes(UTF_8);
         log.add(record(0, "{}"));
         log.add(new LogRecord(1, 0, Write.upsert("shop", "id-0", "{}"), LogRecord.FIRST_RULES));

@@ -9,6 +9,7 @@ import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.Router;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Holds;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.NameChange;
@@ -77,7 +78,7 @@ final class AliasScene {
     }
 
     static Consumer<NameChange> creating(String index) {
-        return change -> change.create(new Mappings(), index, Map.of());
+        return change -> change.create(new Mappings(), index, new Declaration(Map.of()));
     }
 
     static Consumer<NameChange> pointing(String index) {

@@ -43,7 +43,7 @@ final class LateRequestsTest {
 
     /** Those that write documents, or change nothing. */
     private static final String NO_ORDER =
-            "GET .*|.*/(_doc|_create|_update|_bulk|_append|_m?search|_mget|_count|_refresh|_rejections|producers)(/.*)?";
+            "GET .*|.*/(_doc|_create|_update|_bulk|_append|_m?search|_mget|_count|_refresh|_analyze|_reindex|_(delete|update)_by_query|_rejections|producers)(/.*)?";
 
     /** How the late copy is held up. */
     enum Delay {
@@ -153,6 +153,16 @@ final class LateRequestsTest {
             all.put("DELETE" + route, new Story(doing(), "DELETE" + path, doing("PUT" + path)));
             all.put("PUT" + route, new Story(doing(), "PUT" + path, doing("DELETE" + path)));
             all.put("POST" + route, new Story(doing(), "POST" + path, doing("DELETE" + path)));
+        }
+
+        String pace = "PUT /blue/_settings {'refresh_interval':'%s'}";
+        all.put("PUT /{index}/_settings", new Story(doing(), pace.formatted("-1"), doing(pace.formatted("1s"))));
+        for (String kind : List.of(" /_template/", " /_index_template/")) {
+            String template = kind + "logs {'index_patterns':'logs-*'}";
+            String remove = "DELETE" + kind + "logs";
+            all.put("PUT" + kind + "{name}", new Story(doing(), "PUT" + template, doing(remove)));
+            all.put("POST" + kind + "{name}", new Story(doing(), "POST" + template, doing(remove)));
+            all.put("DELETE" + kind + "{name}", new Story(doing("PUT" + template), remove, doing("PUT" + template)));
         }
 
         String exclude = "PUT /_log/backends/objects/_fallback {'excluded':%s}";

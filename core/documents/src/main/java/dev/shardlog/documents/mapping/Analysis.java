@@ -1,17 +1,19 @@
 package dev.shardlog.documents.mapping;
 
-import dev.shardlog.documents.values.Json;
-import tools.jackson.databind.JsonNode;
-
-/** The ways to cut text into words. Their names are stored. */
-public enum Analysis {
+/**
+ * One way to cut text into words. It names nothing outside itself, so any indexer can build the same analyser from it.
+ *
+ * @param recipe JSON: the name of a built-in analyser, or a definition with its parts and their word lists in place
+ * @param growth at most how many words it makes of each character, apart from synonyms
+ */
+public record Analysis(String recipe, int growth) {
     /** Unicode's word boundaries, in lower case. */
-    STANDARD,
-    /** The same without possessives and stop words, and stemmed. */
-    ENGLISH;
+    public static final Analysis STANDARD = new Analysis("\"standard\"", 1);
 
-    /** Reads the {@code analyzer} of a mapping or a query. */
-    public static Analysis parse(JsonNode options, Analysis otherwise) {
-        return Json.choice(options, "analyzer", otherwise);
+    private static final int LONG_CHARS = 1024;
+
+    /** Whether an indexer had better take it from its own mapping than get it with each search. */
+    public boolean isLong() {
+        return recipe.length() > LONG_CHARS;
     }
 }

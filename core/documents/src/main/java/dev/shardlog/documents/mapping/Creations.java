@@ -43,7 +43,10 @@ public final class Creations {
         Growth growth = new Growth(state);
         for (String scope : scopes) {
             String name = Names.nameOf(scope);
-            if (canCreate(name) && growth.canCreate() && scope.equals(Names.presentScope(state, name))) {
+            if (canCreate(name)
+                    && growth.canCreate()
+                    && !growth.isLarge()
+                    && scope.equals(Names.presentScope(state, name))) {
                 var _ = growth.create(scope);
             }
         }

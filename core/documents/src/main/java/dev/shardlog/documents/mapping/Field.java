@@ -1,7 +1,10 @@
 package dev.shardlog.documents.mapping;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Values;
 import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,18 +18,23 @@ import org.jspecify.annotations.Nullable;
  * @param indexed whether queries may name it
  * @param docValues whether its values are also kept as a column
  * @param ignoreAbove the longest keyword that is indexed, in characters
- * @param analyzer null for the standard one
+ * @param analyzer its name; null for the index's default
  * @param fields other ways to index the same values, by the name that follows the path
  * @param dynamicNumber whether its values are {@link DynamicNumber}s. Its type then says only how to sort and sum them
+ * @param rare null if it has none of these options
  */
 public record Field(
         FieldType type,
         boolean indexed,
         boolean docValues,
         int ignoreAbove,
-        @Nullable Analysis analyzer,
+        @Nullable String analyzer,
         NavigableMap<String, Field> fields,
-        boolean dynamicNumber) {
+        boolean dynamicNumber,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldOptions rare) {
+    /** How releases up to 0.4.0 stored the name of their one other analyser. */
+    static final String OLD_ENGLISH = "ENGLISH";
+
     public static final int NO_LIMIT = Integer.MAX_VALUE;
 
     /** What a string gets when no mapping names its field. */
@@ -41,19 +49,47 @@ public record Field(
 
     /** What a number gets when no mapping names its field, for as long as all its values are whole. */
     public static final Field DYNAMIC_LONG =
-            new Field(FieldType.LONG, true, true, NO_LIMIT, null, Collections.emptyNavigableMap(), true);
+            new Field(FieldType.LONG, true, true, NO_LIMIT, null, Collections.emptyNavigableMap(), true, null);
 
     public static final Field DYNAMIC_DOUBLE =
-            new Field(FieldType.DOUBLE, true, true, NO_LIMIT, null, Collections.emptyNavigableMap(), true);
+            new Field(FieldType.DOUBLE, true, true, NO_LIMIT, null, Collections.emptyNavigableMap(), true, null);
+
+    public Field {
+        analyzer = OLD_ENGLISH.equals(analyzer) ? "english" : analyzer;
+    }
 
     public Field(
             FieldType type,
             boolean indexed,
             boolean docValues,
             int ignoreAbove,
-            @Nullable Analysis analyzer,
+            @Nullable String analyzer,
             NavigableMap<String, Field> fields) {
-        this(type, indexed, docValues, ignoreAbove, analyzer, fields, false);
+        this(type, indexed, docValues, ignoreAbove, analyzer, fields, false, null);
+    }
+
+    public FieldOptions options() {
+        return rare == null ? FieldOptions.NONE : rare;
+    }
+
+    public Field with(FieldOptions options) {
+        return new Field(
+                type,
+                indexed,
+                docValues,
+                ignoreAbove,
+                analyzer,
+                fields,
+                dynamicNumber,
+                options.equals(FieldOptions.NONE) ? null : options);
+    }
+
+    /** Without what changes no answer, and without the analyser, which may go by several names. */
+    private Field essence() {
+        NavigableMap<String, Field> others = new TreeMap<>(fields);
+        others.replaceAll((name, other) -> other.essence());
+        return new Field(type, indexed, docValues, ignoreAbove, null, others, dynamicNumber, null)
+                .with(options().essence());
     }
 
     /** The path under which a dynamic number's doubles are indexed. No field has it, since it ends in a blank part. */
@@ -61,9 +97,10 @@ public record Field(
         return path + ".";
     }
 
-    /** Whether declaring {@code other} asks for nothing that this field does not do. */
+    /** Whether declaring {@code other} asks for nothing that this field does not do, if their analysers are alike. */
     public boolean satisfies(Field other) {
-        return equals(other)
+        return essence().equals(other.essence())
+                || (type == FieldType.OBJECT && other.equals(of(type)))
                 || (dynamicNumber && other.equals(of(type)))
                 || (equals(DYNAMIC_DOUBLE) && other.equals(of(FieldType.FLOAT)));
     }
@@ -71,12 +108,30 @@ public record Field(
     /** Whether a change of its values needs no indexing: they are only stored, or wholly in columns. */
     public boolean isLive() {
         return (type == FieldType.TEXT ? !indexed : docValues || !indexed)
+                && (rare == null || (!rare.copied() && rare.copyTo().isEmpty()))
                 && (fields.isEmpty() || fields.values().stream().allMatch(Field::isLive));
     }
 
-    /** How its text is cut into words. */
-    public Analysis analysis() {
-        return analyzer == null ? Analysis.STANDARD : analyzer;
+    /** How its dates are spelled. */
+    public DateFormat dateFormat() {
+        return rare == null || rare.format() == null
+                ? DateFormat.USUAL
+                : new DateFormat(rare.format(), DateFormat.USUAL.zone());
+    }
+
+    /** The indexed form of a declared number or a date. */
+    public long numberOf(String path, String text) {
+        return rare != null && rare.format() != null
+                ? dateFormat().millis(path, text, false)
+                : Values.number(path, type, rounded(path, text));
+    }
+
+    /** What a {@code scaled_float} makes of a number, to the same last digit as in OpenSearch. Other fields leave it. */
+    public String rounded(String path, String text) {
+        return rare == null || rare.scale() == 0
+                ? text
+                : Double.toString((double) Math.round(Values.real(Values.number(path, type, text)) * rare.scale())
+                        * (1 / rare.scale()));
     }
 
     /** A field with its type's defaults. */

@@ -6,6 +6,8 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.util.HashMap;
 import java.util.List;
@@ -37,11 +39,12 @@ public final class Growth {
 
     /** One index, as it will be after the command. */
     public final class Index {
-        private final Mapping mapping;
+        private Mapping mapping;
         private IndexHeader header;
 
         private Index(Mapping known, IndexHeader header) {
-            this.mapping = new Mapping(known.index(), known.version(), new HashMap<>(known.fields()));
+            this.mapping =
+                    new Mapping(known.index(), known.version(), new HashMap<>(known.fields()), known.definition());
             this.header = header;
         }
 
@@ -71,6 +74,19 @@ public final class Growth {
             writeHeader();
         }
 
+        void declare(Declaration declared) {
+            IndexDefinition definition = declared.definition();
+            if (!definition.isSameAs(mapping.definition())) {
+                long weight = definition.weight() - mapping.definition().weight();
+                header = new IndexHeader(header.createdAt(), header.weight() + weight);
+                newWeight += weight;
+                mapping = new Mapping(mapping.index(), mapping.version(), mapping.fields(), definition);
+                write(Mappings.fieldPrefix(mapping.index()), definition.encode());
+                writeHeader();
+            }
+            declared.fields().forEach(this::add);
+        }
+
         private void writeHeader() {
             expected.put(Mappings.INDEXES + mapping.index(), mapping.version());
             writes.put(Mappings.INDEXES + mapping.index(), header.encode());
@@ -90,8 +106,14 @@ public final class Growth {
         });
     }
 
-    /** Fails if the scope {@linkplain Names#whyNeverCreated can never have} an index. */
+    /** With what its template declares. Fails if the scope {@linkplain Names#whyNeverCreated can never have} an index. */
     public Index create(String scope) {
+        Index index = createEmpty(scope);
+        index.declare(IndexTemplates.declare(state, Names.nameOf(scope), Json.object()));
+        return index;
+    }
+
+    Index createEmpty(String scope) {
         Names.register(state, scope, expected, writes);
         Index index = new Index(new Mapping(scope, 0, Map.of()), IndexHeader.NEW);
         index.writeHeader();
@@ -99,6 +121,25 @@ public final class Growth {
         newIndexes++;
         bytes += 9L * scope.length() + 6 * BYTES_PER_VALUE;
         return index;
+    }
+
+    /** Fails if the mapping is newer than the state, or if there is no room. */
+    public void declare(Mapping known, Declaration declared) {
+        if (known.version() > state.version()) {
+            throw Failure.retryable("the mapping of [" + known.name() + "] has changed");
+        }
+        if (isLarge()) {
+            throw Failure.invalid(
+                    "one request may change about " + EASY_BYTES + " bytes of settings; name fewer indexes");
+        }
+        extend(known).declare(declared);
+        requireRoom();
+    }
+
+    void requireRoom() {
+        if (after().fields() > Math.max(Capacity.MAX_FIELDS, before.fields())) {
+            throw Failure.invalid(Shortages.Kind.FIELDS.reason());
+        }
     }
 
     /** Whether one more index fits, along with those here. A first one past the limit of names fails by itself. */

@@ -19,7 +19,7 @@ import java.nio.ByteBuffer;
  */
 record IndexHeader(long createdAt, long weight) {
     static final IndexHeader NEW = new IndexHeader(0, 0);
-    private static final int BYTES_PER_WEIGHT = 256;
+    static final int BYTES_PER_WEIGHT = 256;
 
     static IndexHeader of(ClusterState state, String scope, Stored stored) {
         long weight = stored.bytes().length > 0

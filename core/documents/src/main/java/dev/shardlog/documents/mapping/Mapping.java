@@ -1,27 +1,103 @@
 package dev.shardlog.documents.mapping;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.Failure;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
- * The fields of one index, as of some state of the metadata. Later states only add fields, or widen them.
+ * The fields of one index, as of some state of the metadata. Later states only add fields, widen them, or make a {@link Declaration}.
  *
  * @param index the {@linkplain Names#scope scope} of its documents and fields, which no other index ever has
  * @param version rises whenever a field is added
  * @param fields by dotted path; every object on the way to a field has an entry too
  */
-public record Mapping(String index, long version, Map<String, Field> fields) {
+public record Mapping(String index, long version, Map<String, Field> fields, IndexDefinition definition) {
     public static final int MAX_FIELDS = 10_000;
     public static final int MAX_PATH_CHARS = 512;
 
+    /** An index with more fields gets no {@linkplain FieldOptions#late late} object that ignores values. */
+    public static final int MAX_FIELDS_TO_IGNORE = MAX_FIELDS / 2;
+
     private static final Set<String> RESERVED =
             Set.of("_id", "_index", "_source", "_version", "_seq_no", "_primary_term", "_routing");
+
+    public Mapping(String index, long version, Map<String, Field> fields) {
+        this(index, version, fields, IndexDefinition.NONE);
+    }
+
+    public Analyses analyses() {
+        return definition.analyses();
+    }
+
+    /** How a text field is cut into words when it is indexed. */
+    public Analysis analysisOf(Field field) {
+        return field.analyzer() == null && !analyses().defines(Analyses.DEFAULT)
+                ? Analysis.STANDARD
+                : analyses().named(requireNonNullElse(field.analyzer(), Analyses.DEFAULT));
+    }
+
+    /** How what is sought in a text field is cut into words. */
+    public Analysis searchAnalysisOf(Field field) {
+        String name = field.options().searchAnalyzer();
+        return name == null && !analyses().defines(Analyses.DEFAULT_SEARCH)
+                ? analysisOf(field)
+                : analyses().named(requireNonNullElse(name, Analyses.DEFAULT_SEARCH));
+    }
+
+    /** The same, unless the options of a query name an {@code analyzer}. */
+    public Analysis searchAnalysisOf(Field field, JsonNode options) {
+        return options.has("analyzer")
+                ? analyses().named(Json.scalar("analyzer", options.get("analyzer")))
+                : searchAnalysisOf(field);
+    }
+
+    public @Nullable Analysis normalizerOf(Field field) {
+        String name = field.options().normalizer();
+        return name == null ? null : analyses().normalizer(name);
+    }
+
+    /** The options that say what becomes of a path which is not mapped: those of the nearest object around it that has any such. */
+    public FieldOptions rulesAround(String path) {
+        FieldOptions rules = definition.root();
+        for (int dot = path.indexOf('.'); dot >= 0 && !rules.disabled(); dot = path.indexOf('.', dot + 1)) {
+            Field around = fields.get(path.substring(0, dot));
+            if (around == null) {
+                break;
+            }
+            if (around.type() != FieldType.OBJECT
+                    || around.options().disabled()
+                    || around.options().dynamic() != null) {
+                rules = around.options();
+            }
+        }
+        return rules;
+    }
+
+    boolean mayIgnoreMore() {
+        return fields.size() <= MAX_FIELDS_TO_IGNORE;
+    }
+
+    /** The fields to add for a document whose values suggest these. */
+    public Map<String, Field> shape(Map<String, Field> guesses) {
+        if (guesses.isEmpty()) {
+            return guesses;
+        }
+        Map<String, Field> shaped = definition.shape(guesses, fields.keySet());
+        return mayIgnoreMore()
+                        || shaped.values().stream()
+                                .noneMatch(field -> field.options().late())
+                ? shaped
+                : guesses;
+    }
 
     /** The index's name as users know it. */
     public String name() {

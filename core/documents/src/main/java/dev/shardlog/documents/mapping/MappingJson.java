@@ -1,14 +1,16 @@
 package dev.shardlog.documents.mapping;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.Failure;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -17,21 +19,39 @@ import tools.jackson.databind.node.ObjectNode;
 public final class MappingJson {
     private static final String DYNAMIC_NUMBERS = "dynamic_numbers";
 
-    private static final int MAX_MULTI_FIELDS = 8;
-
     private MappingJson() {}
 
     /** The fields in the body of a request to create an index, each object before its members. */
     public static Map<String, Field> parse(JsonNode request) {
-        Json.allow("create index", request, "mappings", "settings");
-        if (request.has("settings")) {
-            Json.allow("settings", request.get("settings"));
+        return request.has("mappings") ? parseMappings(request.get("mappings")) : new LinkedHashMap<>();
+    }
+
+    /** It checks the names of the options at the top too. */
+    static Map<String, Field> parseMappings(JsonNode json) {
+        Json.allow(
+                "mappings",
+                json,
+                Stream.concat(
+                                IndexDefinition.OPTIONS.stream(),
+                                Stream.of("properties", "_source", "_routing", "enabled"))
+                        .toArray(String[]::new));
+        Unsupported.unlessDefault(json, "numeric_detection", "false");
+        Unsupported.unlessDefault(json, "enabled", "true");
+        allowOnlyDefault(json, "_source", "enabled", "true");
+        allowOnlyDefault(json, "_routing", "required", "false");
+        return parseProperties(json);
+    }
+
+    private static void allowOnlyDefault(JsonNode json, String group, String option, String usual) {
+        if (json.has(group)) {
+            Json.allow(group, json.get(group), option);
+            Unsupported.unlessDefault(json.get(group), option, usual);
         }
+    }
+
+    static Map<String, Field> parseProperties(JsonNode object) {
         Map<String, Field> fields = new LinkedHashMap<>();
-        if (request.has("mappings")) {
-            Json.allow("mappings", request.get("mappings"), "properties");
-            parseProperties("", request.get("mappings"), fields);
-        }
+        parseProperties("", object, fields);
         if (fields.size() > Mapping.MAX_FIELDS) {
             throw Failure.invalid("the mapping has " + fields.size() + " fields; the limit is " + Mapping.MAX_FIELDS);
         }
@@ -45,7 +65,7 @@ public final class MappingJson {
         for (Map.Entry<String, JsonNode> property : Json.members("properties", object.get("properties"))) {
             String path = prefix + property.getKey();
             Mapping.checkPath(path);
-            define(path, parseField(path, property.getValue()), into);
+            define(path, FieldJson.parse(path, property.getValue()), into);
             parseProperties(path + ".", property.getValue(), into);
         }
     }
@@ -53,60 +73,26 @@ public final class MappingJson {
     private static void define(String path, Field field, Map<String, Field> into) {
         if (path.contains(".")) {
             define(Mapping.parentOf(path), Field.of(FieldType.OBJECT), into);
+            if (requireNonNull(into.get(Mapping.parentOf(path))).options().disabled()) {
+                throw Failure.invalid("field [" + path + "] lies in an object that is not enabled");
+            }
         }
         Field earlier = into.putIfAbsent(path, field);
-        if (earlier != null && !earlier.equals(field)) {
+        if (earlier != null
+                && !earlier.equals(field)
+                && !(earlier.type() == FieldType.OBJECT && earlier.satisfies(field))) {
             throw Failure.invalid("field [" + path + "] is defined in two ways");
         }
     }
 
-    private static Field parseField(String path, JsonNode json) {
-        String label = json.has("type") ? Json.scalar("type", json.get("type")) : "object";
-        FieldType type = Arrays.stream(FieldType.values())
-                .filter(candidate -> candidate.label().equals(label))
-                .findFirst()
-                .orElseThrow(() -> Failure.invalid("type [" + label + "] of field [" + path + "] is not supported"));
-        switch (type) {
-            case OBJECT -> Json.allow(path, json, "type", "properties");
-            case TEXT -> Json.allow(path, json, "type", "index", "fields", "analyzer");
-            case KEYWORD -> Json.allow(path, json, "type", "index", "fields", "doc_values", "ignore_above");
-            default -> Json.allow(path, json, "type", "index", "fields", "doc_values");
-        }
-        NavigableMap<String, Field> others = new TreeMap<>();
-        if (json.has("fields")) {
-            for (Map.Entry<String, JsonNode> other : Json.members("fields", json.get("fields"))) {
-                String otherPath = path + "." + other.getKey();
-                Mapping.checkPath(otherPath);
-                Field field = parseField(otherPath, other.getValue());
-                if (other.getKey().contains(".")
-                        || field.type() == FieldType.OBJECT
-                        || !field.fields().isEmpty()) {
-                    throw Failure.invalid("multi-field [" + otherPath + "] needs a plain name and a plain type");
-                }
-                others.put(other.getKey(), field);
-            }
-            if (others.size() > MAX_MULTI_FIELDS) {
-                throw Failure.invalid("field [" + path + "] has more than " + MAX_MULTI_FIELDS + " multi-fields");
-            }
-        }
-        Analysis analysis = Analysis.parse(json, Analysis.STANDARD);
-        return new Field(
-                type,
-                Json.flag(json, "index", true),
-                Json.flag(json, "doc_values", Field.of(type).docValues()),
-                Json.count(json, "ignore_above", Field.NO_LIMIT),
-                analysis == Analysis.STANDARD ? null : analysis,
-                others);
-    }
-
     public static ObjectNode render(Mapping mapping) {
         Map<String, ObjectNode> rendered = new HashMap<>();
-        ObjectNode root = Json.object();
+        ObjectNode root = Json.object().setAll(mapping.definition().options());
         new TreeMap<>(mapping.fields()).forEach((path, field) -> {
             ObjectNode parent = rendered.getOrDefault(Mapping.parentOf(path), root);
             // An object with members shows them in place of its type.
             parent.remove("type");
-            rendered.put(path, render(field));
+            rendered.put(path, FieldJson.render(field, mapping.analyses()));
             parent.withObjectProperty("properties").set(path.substring(path.lastIndexOf('.') + 1), rendered.get(path));
         });
         return root;
@@ -133,24 +119,5 @@ public final class MappingJson {
                     (same, field) -> field.type() == FieldType.LONG ? Field.DYNAMIC_LONG : Field.DYNAMIC_DOUBLE);
         }
         return fields;
-    }
-
-    private static ObjectNode render(Field field) {
-        ObjectNode json = Json.object().put("type", field.type().label());
-        if (!field.indexed()) {
-            json.put("index", false);
-        }
-        if (field.docValues() != Field.of(field.type()).docValues()) {
-            json.put("doc_values", field.docValues());
-        }
-        if (field.ignoreAbove() != Field.NO_LIMIT) {
-            json.put("ignore_above", field.ignoreAbove());
-        }
-        if (field.analysis() != Analysis.STANDARD) {
-            json.put("analyzer", Json.label(field.analysis()));
-        }
-        field.fields()
-                .forEach((name, other) -> json.withObjectProperty("fields").set(name, render(other)));
-        return json;
     }
 }

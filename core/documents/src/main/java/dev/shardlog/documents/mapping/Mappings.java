@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * indexes/SCOPE         an {@link IndexHeader}; rewritten with each change, so its version guards the whole mapping
+ * fields/SCOPE/         an {@link IndexDefinition}, unless that is empty
  * fields/SCOPE/PATH     a {@link StoredField}, written once
  * fields/SCOPE/PATH.    empty; there once a dynamic number has had a value that is no long
  * fields-turn           empty; rewritten with each new field of any index
@@ -48,7 +49,7 @@ public final class Mappings {
         String prefix = fieldPrefix(index);
         long knownVersion = known == null ? 0 : known.version();
         storedFields(state, index).forEach((key, stored) -> {
-            if (stored.version() <= knownVersion) {
+            if (stored.version() <= knownVersion || key.equals(prefix)) {
                 return;
             }
             if (key.endsWith(WIDENED)) {
@@ -57,7 +58,11 @@ public final class Mappings {
                 fields.put(key.substring(prefix.length()), StoredField.decode(stored.bytes()));
             }
         });
-        Mapping mapping = new Mapping(index, guard.version(), Collections.unmodifiableMap(fields));
+        Stored defined = state.values().get(prefix);
+        IndexDefinition definition = defined != null && defined.version() > knownVersion
+                ? IndexDefinition.decode(defined.bytes())
+                : known == null ? IndexDefinition.NONE : known.definition();
+        Mapping mapping = new Mapping(index, guard.version(), Collections.unmodifiableMap(fields), definition);
         decoded.put(index, mapping);
         return mapping;
     }
@@ -75,7 +80,7 @@ public final class Mappings {
         }
         Map<String, Field> fields = new HashMap<>(mapping.fields());
         fields.keySet().removeIf(path -> state.versionOf(fieldPrefix(mapping.index()) + path) > version);
-        return new Mapping(mapping.index(), mapping.version(), fields);
+        return new Mapping(mapping.index(), mapping.version(), fields, mapping.definition());
     }
 
     /** When a {@linkplain Mapping#searchable searchable} path got its present type, if it has one. */
@@ -121,22 +126,18 @@ public final class Mappings {
     /**
      * A command that creates an index if it is absent, and adds those of the fields that are new and still possible.
      * It conflicts if the mapping has changed since {@code state}. Fails if the cluster has no room for it.
-     *
-     * @param wanted in order of need, each object before its fields
      */
-    public Command.Put extend(ClusterState state, String index, Map<String, Field> wanted) {
+    public Command.Put extend(ClusterState state, String index, Declaration wanted) {
         Mapping known = find(state, index);
         Growth growth = new Growth(state);
         if (known == null && growth.before().lacks(Shortages.Kind.INDEXES)) {
             throw Failure.invalid(Shortages.Kind.INDEXES.reason());
         }
-        if (known != null && known.version() > state.version()) {
-            throw Failure.retryable("the mapping of [" + known.name() + "] has changed");
-        }
-        wanted.forEach((known == null ? growth.create(index) : growth.extend(known))::add);
-        if (growth.after().fields()
-                > Math.max(Capacity.MAX_FIELDS, growth.before().fields())) {
-            throw Failure.invalid(Shortages.Kind.FIELDS.reason());
+        if (known == null) {
+            growth.createEmpty(index).declare(wanted);
+            growth.requireRoom();
+        } else {
+            growth.declare(known, wanted);
         }
         return growth.command();
     }

@@ -44,7 +44,7 @@ public final class NameChange {
         return state;
     }
 
-    public void create(Mappings mappings, String index, Map<String, Field> fields) {
+    public void create(Mappings mappings, String index, Declaration declared) {
         String scope = Names.settledScope(state, index);
         if (Names.isAlias(state, index)) {
             throw Failure.invalid("Invalid index name [" + index + "], already exists as alias")
@@ -53,7 +53,7 @@ public final class NameChange {
         if (Names.isIndex(state, index)) {
             throw Failure.invalid("index [" + index + "] already exists").as("resource_already_exists_exception");
         }
-        writes.putAll(mappings.extend(state, scope, fields).writes());
+        writes.putAll(mappings.extend(state, scope, declared).writes());
         created.add(index);
     }
 

@@ -12,6 +12,9 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -31,12 +34,25 @@ public record DateFormat(String format, String zone) {
     private static final int MOST_CHARS = 512;
     private static final Pattern ZONED = Pattern.compile("T.*[-+ZT]");
 
+    private static final Pattern EPOCH = Pattern.compile("-?[0-9]{1,15}(\\.[0-9]{1,9})?");
+
+    /** A field's format reads each of its values, so what that takes is made once. */
+    private static final Map<String, List<String>> CHOICES = new ConcurrentHashMap<>();
+
+    private static final Map<String, DateTimeFormatter> ROUNDING_DOWN = new ConcurrentHashMap<>();
+    private static final int MOST_REMEMBERED = 256;
+
     public static final DateFormat USUAL = new DateFormat(ISO + "||" + MILLIS, "Z");
 
     /** Reads {@code format} and {@code time_zone}. */
     public static DateFormat parse(JsonNode options) {
+        return parse(options, USUAL);
+    }
+
+    /** @param field gives the format, unless the options do */
+    public static DateFormat parse(JsonNode options, DateFormat field) {
         DateFormat given = new DateFormat(
-                options.hasNonNull("format") ? Json.scalar("format", options.get("format")) : USUAL.format,
+                options.hasNonNull("format") ? Json.scalar("format", options.get("format")) : field.format,
                 options.hasNonNull("time_zone") ? Json.scalar("time_zone", options.get("time_zone")) : USUAL.zone);
         if (given.format.length() > MOST_CHARS) {
             throw Failure.invalid("[format] may have at most " + MOST_CHARS + " characters");
@@ -58,9 +74,19 @@ public record DateFormat(String format, String zone) {
     }
 
     private List<String> choices() {
-        return Stream.of(format.split("\\|\\|", -1))
-                .map(name -> name.replaceAll("^strict_|_nanos$", ""))
-                .toList();
+        return remembered(
+                CHOICES,
+                format,
+                all -> Stream.of(all.split("\\|\\|", -1))
+                        .map(name -> name.replaceAll("^strict_|_nanos$", ""))
+                        .toList());
+    }
+
+    private static <T> T remembered(Map<String, T> known, String key, Function<String, T> make) {
+        if (known.size() > MOST_REMEMBERED) {
+            known.clear();
+        }
+        return known.computeIfAbsent(key, make);
     }
 
     /** @param roundUp whether to fill the missing parts of the time of day with their last values */
@@ -77,7 +103,7 @@ public record DateFormat(String format, String zone) {
     private @Nullable Long read(String name, String text, boolean roundUp) {
         if (name.equals(MILLIS) || name.equals(SECONDS)) {
             boolean seconds = name.equals(SECONDS);
-            if (!text.matches("-?[0-9]{1,15}(\\.[0-9]{1,9})?")) {
+            if (!EPOCH.matcher(text).matches()) {
                 return null;
             }
             return new BigDecimal(text).movePointRight(seconds ? 3 : 0).longValue()
@@ -85,7 +111,12 @@ public record DateFormat(String format, String zone) {
         }
         try {
             if (!name.equals(ISO)) {
-                return ZonedDateTime.parse(text, formatterOf(name, roundUp).withZone(zoneId()))
+                return ZonedDateTime.parse(
+                                text,
+                                (roundUp
+                                                ? formatterOf(name, true)
+                                                : remembered(ROUNDING_DOWN, name, first -> formatterOf(first, false)))
+                                        .withZone(zoneId()))
                         .toInstant()
                         .toEpochMilli();
             }

@@ -5,6 +5,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * | check: 1 | flags: 1 | number: 8 | term: 8 |      the last two only if the check compares them
+ * | check: 1 | flags: 1 | upsert |                   with {@link #WITH_UPSERT}
  * </pre>
  *
  * @param number the version or the seq_no that the check compares
  * @param flags a sum of {@link #OR_CREATE} and the flags after it
+ * @param upsert the document that a set creates, if that is not its own
  */
-public record Conditions(Check check, long number, long term, int flags) {
+public record Conditions(Check check, long number, long term, int flags, byte @Nullable [] upsert) {
     /** Positions are never reused, so a seq_no needs no term to tell it from another. */
     public static final long PRIMARY_TERM = 1;
 
@@ -35,6 +38,12 @@ public record Conditions(Check check, long number, long term, int flags) {
     /** A delete that does not create its index, as every other write does. */
     public static final int KEEP_ABSENT = 16;
 
+    /** A document follows the flags. */
+    public static final int WITH_UPSERT = 32;
+
+    /** The log gives conditions 65,535 bytes. */
+    public static final int MAX_UPSERT_BYTES = 65_000;
+
     /** What must hold of the document. The order is stored. */
     public enum Check {
         NONE,
@@ -48,12 +57,26 @@ public record Conditions(Check check, long number, long term, int flags) {
     private static final int SHORT_BYTES = 2;
     private static final int LONG_BYTES = 18;
 
+    public Conditions(Check check, long number, long term, int flags) {
+        this(check, number, term, flags, null);
+    }
+
+    /** What a write makes of an absent document. */
+    public static byte[] wholeDocument(Write write, @Nullable Conditions conditions) {
+        return conditions == null || conditions.upsert == null ? write.doc() : conditions.upsert;
+    }
+
+    /** Only for a check that compares nothing. */
+    public Conditions orCreating(byte[] document) {
+        return new Conditions(check, number, term, flags | OR_CREATE | WITH_UPSERT, document);
+    }
+
     public boolean has(int flag) {
         return (flags & flag) != 0;
     }
 
     public Conditions with(int flag) {
-        return new Conditions(check, number, term, flags | flag);
+        return new Conditions(check, number, term, flags | flag, upsert);
     }
 
     public boolean isExternal() {
@@ -62,9 +85,10 @@ public record Conditions(Check check, long number, long term, int flags) {
 
     public byte[] encode() {
         boolean compares = check == Check.SEQ_NO || isExternal();
-        ByteBuffer out = ByteBuffer.allocate(compares ? LONG_BYTES : SHORT_BYTES);
+        ByteBuffer out =
+                ByteBuffer.allocate(compares ? LONG_BYTES : SHORT_BYTES + (upsert == null ? 0 : upsert.length));
         out.put((byte) CHECKS.indexOf(check)).put((byte) flags);
-        return (compares ? out.putLong(number).putLong(term) : out).array();
+        return (compares ? out.putLong(number).putLong(term) : upsert == null ? out : out.put(upsert)).array();
     }
 
     /** Null for a write that has none. It throws the reason if no write with these can apply. */
@@ -75,6 +99,9 @@ public record Conditions(Check check, long number, long term, int flags) {
         }
         if (write.isOrphaned()) {
             throw Failure.invalid("the index was deleted while the write was on its way to it");
+        }
+        if (bytes.length > SHORT_BYTES && bytes[0] == 0 && (bytes[1] & WITH_UPSERT) != 0) {
+            return new Conditions(Check.NONE, 0, 0, bytes[1], Arrays.copyOfRange(bytes, SHORT_BYTES, bytes.length));
         }
         boolean compares = bytes.length == LONG_BYTES;
         if ((!compares && bytes.length != SHORT_BYTES) || bytes[0] < 0 || bytes[0] >= CHECKS.size()) {

@@ -1,6 +1,9 @@
 package dev.shardlog.documents.writes;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.FieldOptions;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
@@ -10,6 +13,7 @@ import dev.shardlog.runtime.Failure;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -27,7 +31,13 @@ public final class DocumentWalker {
         default void keyword(String path, Field field, String term) {}
 
         default void number(String path, Field field, long value) {}
+
+        /** Precedes the values that {@code copy_to} gives to another field. */
+        default void copy(Field target, String value) {}
     }
+
+    /** Starts the reason of a rejection by {@code "dynamic": "strict"}. */
+    public static final String STRICT = "mapping set to strict";
 
     private static final int MAX_TERM_BYTES = 32_766;
 
@@ -41,6 +51,7 @@ public final class DocumentWalker {
     private final int rules;
     private final Map<String, Field> missing = new LinkedHashMap<>();
     private int newFields;
+    private boolean ignoredLate;
 
     private DocumentWalker(Mapping mapping, Sink sink, int rules) {
         this.rules = rules;
@@ -56,7 +67,15 @@ public final class DocumentWalker {
      */
     public static Map<String, Field> check(Mapping mapping, byte[] document, int rules) {
         JsonObject.checkBytes(document);
-        return walk(new DocumentWalker(mapping, DISCARD, rules), document);
+        DocumentWalker walker = new DocumentWalker(mapping, DISCARD, rules);
+        Map<String, Field> guesses = walk(walker, document);
+        if (walker.ignoredLate) {
+            // A replica that has not heard that these values are ignored rejects whatever no mapping could take.
+            DocumentWalker unaware = new DocumentWalker(new Mapping(mapping.index(), 0, Map.of()), DISCARD, rules);
+            unaware.newFields = Mapping.MAX_FIELDS_TO_IGNORE;
+            var _ = walk(unaware, document);
+        }
+        return mapping.shape(guesses);
     }
 
     /** Gives a sink the values of a document that has been applied, and returns what the mapping lacks: nothing. */
@@ -94,11 +113,19 @@ public final class DocumentWalker {
                 }
             }
             case START_OBJECT -> {
-                expectObject(path);
-                members(path + ".", parser);
+                if (isIgnored(path, mapping.fields().get(path))) {
+                    skip(path.length(), parser);
+                } else {
+                    expectObject(path);
+                    members(path + ".", parser);
+                }
             }
             default -> {
                 Field field = mapping.fields().get(path);
+                if (isIgnored(path, field)) {
+                    skip(path.length(), parser);
+                    return;
+                }
                 if (rules > LogRecord.FIRST_RULES
                         && parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
                         && (field == null || !field.type().isNumeric())) {
@@ -110,6 +137,9 @@ public final class DocumentWalker {
                     parser.finishToken();
                 } else if (field != null) {
                     scalar(path, field, parser::getString);
+                    if (field.rare() != null) {
+                        copy(field, parser.getString());
+                    }
                 } else {
                     unmapped(path, parser);
                 }
@@ -117,8 +147,51 @@ public final class DocumentWalker {
         }
     }
 
+    /** Throws if the path is neither mapped nor allowed. */
+    private boolean isIgnored(String path, @Nullable Field field) {
+        if (field != null && !field.options().disabled()) {
+            return false;
+        }
+        FieldOptions around = field != null ? field.options() : mapping.rulesAround(path);
+        if (around.isClosed() && !around.ignores()) {
+            throw Failure.invalid(STRICT + ", dynamic introduction of ["
+                    + path.substring(0, Math.min(path.length(), Mapping.MAX_PATH_CHARS)) + "] is not allowed");
+        }
+        ignoredLate |= around.late();
+        return around.ignores() && !Mapping.isReserved(path);
+    }
+
+    /** A {@link Cut} hashes the path of every value, so even those that are ignored have to be short. */
+    private static void skip(int pathChars, JsonParser parser) {
+        if (pathChars > Mapping.MAX_PATH_CHARS) {
+            throw Failure.invalid(
+                    "a field's path has " + pathChars + " characters; the limit is " + Mapping.MAX_PATH_CHARS);
+        }
+        if (parser.hasToken(JsonToken.START_ARRAY)) {
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                skip(pathChars, parser);
+            }
+        } else if (parser.hasToken(JsonToken.START_OBJECT)) {
+            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                parser.nextToken();
+                skip(pathChars + 1 + name.length(), parser);
+            }
+        } else {
+            parser.finishToken();
+        }
+    }
+
+    private void copy(Field field, String value) {
+        for (String path : field.options().copyTo()) {
+            Field target = requireNonNull(mapping.fields().get(path));
+            sink.copy(target, value);
+            scalar(path, target, () -> value);
+        }
+    }
+
     private static boolean isPlainText(Field field) {
-        return field.type() == FieldType.TEXT
+        return field.rare() == null
+                && field.type() == FieldType.TEXT
                 && field.indexed()
                 && field.fields().isEmpty();
     }
@@ -212,7 +285,7 @@ public final class DocumentWalker {
             throw Values.noDate(path, text);
         }
         if (!field.dynamicNumber()) {
-            sink.number(path, field, Values.number(path, field.type(), text));
+            sink.number(path, field, field.numberOf(path, text));
             return;
         }
         DynamicNumber number = DynamicNumber.of(path, text);

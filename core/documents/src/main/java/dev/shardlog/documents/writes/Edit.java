@@ -26,12 +26,15 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
      * @param old null if the write gives the whole document
      */
     static Edit of(Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte @Nullable [] old) {
-        byte[] doc = record.write().doc();
+        byte[] doc = Conditions.wholeDocument(record.write(), conditions);
         Edit edit = old == null
                 ? new Edit(doc, doc, DocumentWalker.check(mapping, doc, record.rules()))
                 : patchDiscreetly(mapping, record, conditions, old);
         if (edit.source != null && edit.source.length > Limits.DOCUMENT_BYTES) {
             throw Failure.invalid("the document would pass the limit of " + Limits.DOCUMENT_BYTES + " bytes");
+        }
+        if (edit.source != null && edit.missing.isEmpty()) {
+            ExtraWords.check(mapping, edit.source);
         }
         return edit;
     }

@@ -335,7 +335,10 @@ public final class Effects {
                     boolean mayGrow = write.op() != Op.DELETE && ofFields.asOf(record.position()) == Shortages.NONE;
                     Proposal.Place place =
                             isSureToBeMapped(scope, record, first) ? Proposal.Place.SURE : Proposal.Place.UNSURE;
-                    kind = all.want(scope, mapping, mayGrow ? write.doc() : null, record.rules(), place);
+                    byte[] doc = place == Proposal.Place.SURE
+                            ? Conditions.wholeDocument(write, Conditions.of(write))
+                            : write.doc();
+                    kind = all.want(scope, mapping, mayGrow ? doc : null, record.rules(), place);
                 }
                 if (kind != null && record.position() == from) {
                     lacking.add(kind);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Capacity;
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Growth;
 import dev.shardlog.documents.mapping.Mapping;
@@ -224,10 +225,10 @@ class EffectsTest {
                 .boxed()
                 .collect(Collectors.toMap(n -> "f" + n, n -> Field.of(FieldType.KEYWORD)));
         for (int n = 1; n < Capacity.MAX_FIELDS / Mapping.MAX_FIELDS; n++) {
-            shard.state = shard.state.apply(shard.mappings.extend(shard.state, "wide-" + n, wide));
+            shard.state = shard.state.apply(shard.mappings.extend(shard.state, "wide-" + n, new Declaration(wide)));
         }
         wide.remove("f0");
-        shard.state = shard.state.apply(shard.mappings.extend(shard.state, "wide-0", wide));
+        shard.state = shard.state.apply(shard.mappings.extend(shard.state, "wide-0", new Declaration(wide)));
         List<Outcome> outcomes = shard.apply(
                 LogRecord.LATEST_RULES,
                 List.of(
@@ -237,7 +238,8 @@ class EffectsTest {
                         write(Op.SET, "a", "{'more':1}")));
         assertThat(outcomes).map(Outcome::isRefusal).containsExactly(false, true, false, true);
         assertThat(outcomes.get(1).reason()).contains("400000 fields");
-        assertThatThrownBy(() -> shard.mappings.extend(shard.state, "shop", Map.of("x", Field.DYNAMIC_TEXT)))
+        assertThatThrownBy(() ->
+                        shard.mappings.extend(shard.state, "shop", new Declaration(Map.of("x", Field.DYNAMIC_TEXT))))
                 .hasMessageContaining("400000 fields");
 
         shard.state = shard.state.apply(

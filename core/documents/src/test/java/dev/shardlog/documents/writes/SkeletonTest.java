@@ -3,7 +3,7 @@ package dev.shardlog.documents.writes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.documents.mapping.MappingJson;
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
@@ -43,8 +43,8 @@ class SkeletonTest {
     private static OneShard shard(boolean cuts) {
         OneShard shard = new OneShard();
         shard.cuts = cuts;
-        shard.state = shard.state.apply(
-                shard.mappings.extend(shard.state, "shop", MappingJson.parse(Json.read(MAPPING.getBytes(ISO_8859_1)))));
+        shard.state = shard.state.apply(shard.mappings.extend(
+                shard.state, "shop", Declaration.ofNewIndex(Json.read(MAPPING.getBytes(ISO_8859_1)))));
         return shard;
     }
 

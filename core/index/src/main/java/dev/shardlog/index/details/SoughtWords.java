@@ -1,5 +1,6 @@
 package dev.shardlog.index.details;
 
+import dev.shardlog.index.analysis.WordGraph;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.queries.Patterns;
 import dev.shardlog.index.store.Analyzers;
@@ -22,9 +23,12 @@ import dev.shardlog.query.queries.ScoredTerm;
 import dev.shardlog.query.queries.TermPrefix;
 import dev.shardlog.query.queries.TermRange;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.queries.spans.SpanMultiTermQueryWrapper;
@@ -33,7 +37,6 @@ import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.FuzzyQuery;
-import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.TermQuery;
@@ -145,26 +148,30 @@ final class SoughtWords {
     }
 
     private void addPhrase(MatchPhrase phrase) throws IOException {
-        PhraseQuery.Builder builder = new PhraseQuery.Builder().setSlop(phrase.slop());
-        Analyzers.words(phrase.analysis(), phrase.text(), Query.MAX_CLAUSES)
-                .forEach(word -> builder.add(term(word.text()), word.position()));
-        PhraseQuery built = builder.build();
-        if (built.getTerms().length > 0) {
-            found.add(built.getTerms().length == 1 ? new TermQuery(built.getTerms()[0]) : built);
+        if (!Analyzers.words(phrase.analysis(), phrase.text(), Query.MAX_CLAUSES).stream()
+                .map(word -> term(word.text()))
+                .toList()
+                .isEmpty()) {
+            found.add(new WordGraph(Analyzers.of(phrase.analysis()), FIELD)
+                    .phrase(phrase.text(), phrase.slop(), List::of));
         }
     }
 
     private void addUnfinishedPhrase(MatchPhrase phrase) throws IOException {
         List<Analyzers.Word> words = Analyzers.words(phrase.analysis(), phrase.text(), Query.MAX_CLAUSES);
-        if (words.size() <= 1) {
+        if (words.isEmpty() || words.getFirst().position() == words.getLast().position()) {
             words.forEach(word -> found.add(new SpanMultiTermQueryWrapper<>(prefixOf(word.text()))));
             return;
         }
-        SpanQuery[] spans =
-                words.stream().map(word -> new SpanTermQuery(term(word.text()))).toArray(SpanQuery[]::new);
-        spans[spans.length - 1] =
-                new SpanMultiTermQueryWrapper<>(prefixOf(words.getLast().text()));
-        int gaps = words.getLast().position() - words.getFirst().position() + 1 - words.size();
+        Map<Integer, List<SpanQuery>> byPosition = new TreeMap<>();
+        words.forEach(word -> byPosition
+                .computeIfAbsent(word.position(), first -> new ArrayList<>())
+                .add(
+                        word.position() == words.getLast().position()
+                                ? new SpanMultiTermQueryWrapper<>(prefixOf(word.text()))
+                                : new SpanTermQuery(term(word.text()))));
+        SpanQuery[] spans = byPosition.values().stream().map(WordGraph::anyOf).toArray(SpanQuery[]::new);
+        int gaps = words.getLast().position() - words.getFirst().position() + 1 - spans.length;
         found.add(new SpanNearQuery(spans, phrase.slop() + Math.max(0, gaps), phrase.slop() == 0));
     }
 

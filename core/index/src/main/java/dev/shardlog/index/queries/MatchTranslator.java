@@ -22,26 +22,40 @@ final class MatchTranslator {
     static Clause translate(Translator translator, Match match, boolean unfinished, boolean scored) throws IOException {
         List<Clause> clauses = new ArrayList<>();
         List<Analyzers.Word> words = Analyzers.words(match.analysis(), match.text(), Query.MAX_CLAUSES + 1);
+        if (GraphTranslator.isNeededFor(words)) {
+            return new GraphTranslator(translator, scored).match(match, unfinished);
+        }
         for (Analyzers.Word word : words) {
-            if (unfinished && word.position() == words.getLast().position()) {
-                String path = match.fields().getFirst().path();
-                String prefix = translator.term(path, word.text(), false).text();
-                clauses.add(translator.translate(new TermPrefix(path, Query.Access.INDEX, prefix), scored));
-                continue;
-            }
-            clauses.add(
-                    match.fuzziness() != null
-                            ? FuzzyTranslator.translate(
-                                    translator,
-                                    match.fields().getFirst().path(),
-                                    word.text(),
-                                    match.fuzziness(),
-                                    scored)
-                            : inAnyField(translator, match, word.text(), scored));
+            clauses.add(word(
+                    translator,
+                    match,
+                    word.text(),
+                    unfinished && word.position() == words.getLast().position(),
+                    scored));
         }
         if (clauses.size() <= 1) {
             return clauses.isEmpty() ? translator.translate(match.wordless(), scored) : clauses.getFirst();
         }
+        return combine(match, clauses);
+    }
+
+    static Clause word(Translator translator, Match match, String word, boolean unfinished, boolean scored)
+            throws IOException {
+        String path = match.fields().getFirst().path();
+        if (unfinished) {
+            return translator.translate(
+                    new TermPrefix(
+                            path,
+                            Query.Access.INDEX,
+                            translator.term(path, word, false).text()),
+                    scored);
+        }
+        return match.fuzziness() != null
+                ? FuzzyTranslator.translate(translator, path, word, match.fuzziness(), scored)
+                : inAnyField(translator, match, List.of(word), scored);
+    }
+
+    static Clause combine(Match match, List<Clause> clauses) {
         return match.all()
                 ? new BoolClause(
                         clauses,
@@ -56,14 +70,16 @@ final class MatchTranslator {
      * A word counts as common in every field if it is common in one, or a brand's name would score highest in the
      * titles that mention it in passing. Each field where it is less frequent counts it as slightly commoner still.
      */
-    private static Clause inAnyField(Translator translator, Match match, String word, boolean scored)
+    static Clause inAnyField(Translator translator, Match match, List<String> words, boolean scored)
             throws IOException {
         List<Term> terms = new ArrayList<>();
         NavigableSet<Long> frequencies = new TreeSet<>();
         for (Match.Weighted field : match.fields()) {
             translator.within(field.boost());
-            terms.add(translator.term(field.path(), word, scored));
-            frequencies.add(scored ? translator.vocabulary().frequency(terms.getLast()) : 0);
+            for (String word : words) {
+                terms.add(translator.term(field.path(), word, scored));
+                frequencies.add(scored ? translator.vocabulary().frequency(terms.getLast()) : 0);
+            }
         }
         // As in OpenSearch, it is no commoner than the sparsest field that has it has words.
         long most = Long.MAX_VALUE;
@@ -91,7 +107,8 @@ final class MatchTranslator {
                                                                     false)
                                                             .size()))
                     : 1;
-            any.add(translator.termClause(term, match.fields().get(i).boost() * factor, scored));
+            any.add(translator.termClause(
+                    term, match.fields().get(i / words.size()).boost() * factor, scored));
         }
         return any.size() == 1 ? any.getFirst() : new DisMaxClause(any, match.tieBreaker());
     }

@@ -24,16 +24,26 @@ final class PhraseTranslator {
     private PhraseTranslator() {}
 
     static Clause translate(Translator translator, MatchPhrase phrase, boolean scored) throws IOException {
-        PhraseQuery.Builder builder = new PhraseQuery.Builder().setSlop(phrase.slop());
+        List<Analyzers.Word> words = Analyzers.words(phrase.analysis(), phrase.text(), Query.MAX_CLAUSES + 1);
+        if (words.isEmpty()) {
+            return translator.translate(phrase.wordless(), scored);
+        }
+        return GraphTranslator.isNeededFor(words)
+                ? new GraphTranslator(translator, scored).phrase(phrase, words)
+                : translate(translator, phrase.path(), words, phrase.slop(), scored);
+    }
+
+    /** @param words at least one, and one to a position */
+    static Clause translate(Translator translator, String path, List<Analyzers.Word> words, int slop, boolean scored)
+            throws IOException {
+        PhraseQuery.Builder builder = new PhraseQuery.Builder().setSlop(slop);
         List<Term> terms = new ArrayList<>();
-        for (Analyzers.Word word : Analyzers.words(phrase.analysis(), phrase.text(), Query.MAX_CLAUSES + 1)) {
-            terms.add(translator.term(phrase.path(), word.text(), scored));
+        for (Analyzers.Word word : words) {
+            terms.add(translator.term(path, word.text(), scored));
             builder.add(terms.getLast(), word.position());
         }
-        if (terms.size() <= 1) {
-            return terms.isEmpty()
-                    ? translator.translate(phrase.wordless(), scored)
-                    : translator.termClause(terms.getFirst(), 1, scored);
+        if (terms.size() == 1) {
+            return translator.termClause(terms.getFirst(), 1, scored);
         }
         Similarity.SimScorer similarity = scored ? translator.vocabulary().similarity(translator.boost(), terms) : null;
         if (similarity != null) {

@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.util.Accountable;
+import org.apache.lucene.util.IOSupplier;
 
 /** Turns the queries for one index into clauses. Fields are scoped to their index, so they find nothing of another. */
 public final class Translator {
@@ -86,7 +87,7 @@ public final class Translator {
     public Clause translate(Query query, boolean scored) throws IOException {
         return switch (query) {
             case Bool bool -> BoolTranslator.translate(this, bool, scored);
-            case Boost boosted -> boosted(boosted, scored);
+            case Boost boosted -> boosted(boosted.factor(), () -> translate(boosted.query(), scored));
             case ConstantScore constant -> constant(translate(constant.query(), false), scored);
             case DisMax any -> new DisMaxClause(translate(any.queries(), scored), any.tieBreaker());
             case Exists(String path) -> constant(ExistsTranslator.translate(this, scoped(path)), scored);
@@ -155,12 +156,12 @@ public final class Translator {
         return scored ? new ConstantClause(matching, boost) : matching;
     }
 
-    private Clause boosted(Boost boosted, boolean scored) throws IOException {
+    Clause boosted(float factor, IOSupplier<Clause> within) throws IOException {
         float outer = boost;
         double outerGrowth = growth;
-        growth = within(boosted.factor());
-        boost *= boosted.factor();
-        Clause clause = translate(boosted.query(), scored);
+        growth = within(factor);
+        boost *= factor;
+        Clause clause = within.get();
         boost = outer;
         growth = outerGrowth;
         return clause;

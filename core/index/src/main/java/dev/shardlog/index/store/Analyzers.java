@@ -1,21 +1,30 @@
 package dev.shardlog.index.store;
 
 import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.index.analysis.Recipes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
+import org.jspecify.annotations.Nullable;
 
 /** Lucene's side of {@link Analysis}. An analyser keeps nothing between texts but its threads' buffers. */
 public final class Analyzers {
-    private static final Analyzer ENGLISH = new EnglishAnalyzer();
+    private static final int MOST_KEPT = 1024;
+    private static final int MOST_KEPT_CHARS = 16 << 20;
+    private static final Map<Analysis, Analyzer> BUILT = new ConcurrentHashMap<>();
+    private static final AtomicLong KEPT_CHARS = new AtomicLong();
+
     private static final Analyzer STANDARD = new Analyzer() {
         @Override
         protected TokenStreamComponents createComponents(String field) {
@@ -29,22 +38,63 @@ public final class Analyzers {
         }
     };
 
-    /** A word, and where it stands. Stop words leave gaps. */
-    public record Word(String text, int position) {}
+    /**
+     * A word, and where it stands. Stop words leave gaps.
+     *
+     * @param length the positions that it spans
+     */
+    public record Word(String text, int position, int length) {}
 
     private Analyzers() {}
 
     public static Analyzer of(Analysis analysis) {
-        return switch (analysis) {
-            case STANDARD -> STANDARD;
-            case ENGLISH -> ENGLISH;
-        };
+        if (analysis.equals(Analysis.STANDARD)) {
+            return STANDARD;
+        }
+        if (BUILT.size() > MOST_KEPT || KEPT_CHARS.get() > MOST_KEPT_CHARS) {
+            KEPT_CHARS.set(0);
+            BUILT.clear();
+        }
+        Analyzer known = BUILT.get(analysis);
+        return known != null
+                ? known
+                : BUILT.computeIfAbsent(analysis, first -> {
+                    Analyzer built = Recipes.build(first);
+                    KEPT_CHARS.addAndGet(first.recipe().length());
+                    return built;
+                });
+    }
+
+    /** The term that a keyword field makes of a value. */
+    public static String normalize(@Nullable Analysis normalizer, String value) {
+        try {
+            return normalizer == null
+                    ? value
+                    : words(normalizer, value, 1).stream()
+                            .map(Word::text)
+                            .findFirst()
+                            .orElse("");
+        } catch (IOException impossible) {
+            throw new IllegalStateException("a string cannot fail to be read", impossible);
+        }
+    }
+
+    /** Whether any of these words stands in the place of others. */
+    public static boolean haveAlternatives(List<Word> words) {
+        for (int i = 0; i < words.size(); i++) {
+            if (words.get(i).length() > 1
+                    || (i > 0 && words.get(i).position() == words.get(i - 1).position())) {
+                return words.size() > 1;
+            }
+        }
+        return false;
     }
 
     /** Whether nothing follows the last word, not even a space or a stop word, so that it may be unfinished. */
     public static boolean endsInWord(Analysis analysis, String text) throws IOException {
         try (TokenStream tokens = of(analysis).tokenStream("", text)) {
             OffsetAttribute place = tokens.addAttribute(OffsetAttribute.class);
+
             tokens.reset();
             int end = -1;
             while (tokens.incrementToken()) {
@@ -61,11 +111,12 @@ public final class Analyzers {
         try (TokenStream tokens = of(analysis).tokenStream("", text)) {
             CharTermAttribute term = tokens.addAttribute(CharTermAttribute.class);
             PositionIncrementAttribute step = tokens.addAttribute(PositionIncrementAttribute.class);
+            PositionLengthAttribute length = tokens.addAttribute(PositionLengthAttribute.class);
             tokens.reset();
             int position = -1;
             while (words.size() < most && tokens.incrementToken()) {
                 position += step.getPositionIncrement();
-                words.add(new Word(term.toString(), position));
+                words.add(new Word(term.toString(), position, length.getPositionLength()));
             }
             tokens.end();
         }

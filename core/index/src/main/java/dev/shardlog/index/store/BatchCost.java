@@ -3,11 +3,14 @@ package dev.shardlog.index.store;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.writes.Cut;
+import dev.shardlog.documents.writes.ExtraWords;
 import dev.shardlog.index.sources.Row;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
 
 /** About how many Lucene fields a batch's documents have at most, and how much heap their values take while they are indexed. */
 final class BatchCost {
@@ -22,6 +25,9 @@ final class BatchCost {
 
     /** For each byte of a document, and each way in which it may be indexed. */
     private static final int HEAP_OF_VALUES = 4;
+
+    /** Few analysers make more words of each character of real text. */
+    private static final int USUAL_GROWTH = 16;
 
     /** What is known of an index's documents without reading them. */
     private static final class Shape {
@@ -100,6 +106,20 @@ final class BatchCost {
         fields += more;
         heapBytes +=
                 sourceBytes * shape.ways * HEAP_OF_VALUES + (long) row.textBytes() * shape.analysers * HEAP_OF_TEXT;
+    }
+
+    /**
+     * Adds what n-grams, shingles and copies make of a document.
+     *
+     * @param text null if it is not at hand
+     */
+    void addExtraWords(Mapping mapping, Row row, byte @Nullable [] text) {
+        if (mapping.definition().multiplies()) {
+            heapBytes += HEAP_OF_TEXT
+                    * (text == null
+                            ? Math.min(ExtraWords.MOST, (long) USUAL_GROWTH * row.textBytes())
+                            : ExtraWords.ofApplied(mapping, Cut.join(row.skeleton(), text)));
+        }
     }
 
     boolean isFull() {

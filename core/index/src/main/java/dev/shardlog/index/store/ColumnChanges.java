@@ -35,6 +35,7 @@ final class ColumnChanges implements LiveValues.Sink {
     private final FieldNames names = new FieldNames();
     private final List<Value> values = new ArrayList<>();
     private final List<Edit> found = new ArrayList<>();
+    private @Nullable Mapping compared;
 
     /** @param hasRoom whether another column may be loaded */
     ColumnChanges(LiveColumns columns, BooleanSupplier hasRoom) {
@@ -47,6 +48,7 @@ final class ColumnChanges implements LiveValues.Sink {
     List<Edit> prepare(SegmentColumns segment, int doc, Mapping mapping, Row before, Row after) throws IOException {
         found.clear();
         names.enter(mapping.index());
+        compared = mapping;
         LiveValues.compare(mapping, before.skeleton(), after.skeleton(), this);
         List<Edit> edits = new ArrayList<>(found.size());
         for (Edit edit : found) {
@@ -76,7 +78,8 @@ final class ColumnChanges implements LiveValues.Sink {
 
     @Override
     public void keyword(String path, Field field, String term) {
-        values.add(new Value(path, 0, term));
+        values.add(
+                new Value(path, 0, Analyzers.normalize(requireNonNull(compared).normalizerOf(field), term)));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.shardlog.index.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
@@ -56,6 +58,9 @@ final class Inverter implements DocumentWalker.Sink, Closeable {
     private @Nullable DirectoryReader written;
     private int doc;
 
+    /** That of the document in hand. */
+    private @Nullable Mapping walked;
+
     Inverter() throws IOException {
         this.writer = new IndexWriter(
                 new ByteBuffersDirectory(),
@@ -87,6 +92,7 @@ final class Inverter implements DocumentWalker.Sink, Closeable {
         fields.add(new SortedNumericDocValuesField(Schema.TIE, TieOrder.hash(row.id())));
         if (mapping != null && !scope.equals(Notes.INDEX)) {
             names.enter(scope);
+            walked = mapping;
             try {
                 Map<String, Field> missing = DocumentWalker.walk(mapping, Cut.join(row.skeleton(), text), this);
                 Invariants.require(missing.isEmpty(), "an applied document has only mapped fields");
@@ -118,11 +124,16 @@ final class Inverter implements DocumentWalker.Sink, Closeable {
         if (!texts.has(name)) {
             fields.add(new TextField(name, "", Store.NO));
         }
-        texts.add(doc, name, text, Analyzers.of(field.analysis()), field.analysis() == Analysis.STANDARD);
+        Analysis analysis = requireNonNull(walked).analysisOf(field);
+        texts.add(doc, name, text, Analyzers.of(analysis), analysis.equals(Analysis.STANDARD));
+        if (field.options().withoutNorms()) {
+            texts.forgetLength(name);
+        }
     }
 
     @Override
-    public void keyword(String path, Field field, String term) {
+    public void keyword(String path, Field field, String value) {
+        String term = Analyzers.normalize(requireNonNull(walked).normalizerOf(field), value);
         if (field.indexed() && field.docValues()) {
             fields.add(new KeywordField(names.of(path), new BytesRef(term), Store.NO));
         } else if (field.indexed()) {

@@ -74,7 +74,7 @@ final class SegmentPlanner {
             }
             if (!next.frozen) {
                 pending.freeze(next);
-                inputs.add(new SegmentBuilder.Input(next.row, next.text, mappingOf(next.row, cost), false));
+                inputs.add(new SegmentBuilder.Input(next.row, next.text, mappingOf(next.row, next.text, cost), false));
                 bytes += next.bytes();
             }
         }
@@ -85,10 +85,11 @@ final class SegmentPlanner {
         return cost.job(aside -> builder.invert(id, inputs, aside, applied));
     }
 
-    private @Nullable Mapping mappingOf(Row row, BatchCost cost) {
+    private @Nullable Mapping mappingOf(Row row, byte @Nullable [] text, BatchCost cost) {
         Mapping mapping = table.mappingOf(row.scope());
         if (mapping != null) {
             cost.add(mapping, row);
+            cost.addExtraWords(mapping, row, text);
         }
         return mapping;
     }
@@ -178,7 +179,7 @@ final class SegmentPlanner {
         for (int from = fullest.relieved; chosen.isEmpty(); from = 0) {
             fullest.changed.freeze().forEach(from, (doc, row) -> {
                 boolean aside = fullest.stored.isSetAside(doc);
-                chosen.add(new Again(doc, row, aside ? null : mappingOf(row, cost), aside));
+                chosen.add(new Again(doc, row, aside ? null : mappingOf(row, null, cost), aside));
                 bytes[0] += row.bytes().length + row.textBytes();
                 return bytes[0] < mostBytes && !cost.isFull();
             });
@@ -232,7 +233,7 @@ final class SegmentPlanner {
                 if (mapping != null && !cost.widthWith(mapping, row).fits(room)) {
                     return;
                 }
-                chosen.add(new Again(doc, row, mappingOf(row, cost), false));
+                chosen.add(new Again(doc, row, mappingOf(row, null, cost), false));
             }
         }
     }

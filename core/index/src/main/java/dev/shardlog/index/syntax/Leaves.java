@@ -77,7 +77,8 @@ final class Leaves {
                 && options.has("minimum_should_match")
                 && query instanceof Match match
                 && match.fields().size() == 1
-                && wordsOf(match.analysis(), text).size() > 1) {
+                && wordsOf(match.analysis(), text).size() > 1
+                && !Analyzers.haveAlternatives(wordsOf(match.analysis(), text))) {
             BooleanQuery.Builder any = new BooleanQuery.Builder();
             wordsOf(match.analysis(), text)
                     .forEach(word -> any.add(
@@ -225,7 +226,9 @@ final class Leaves {
     /** Null unless the field is text. */
     private @Nullable Analysis analysisOf(String path) {
         Field field = parser.mapping().searchable(path);
-        return field == null || field.type() != FieldType.TEXT ? null : Analysis.parse(options, field.analysis());
+        return field == null || field.type() != FieldType.TEXT
+                ? null
+                : parser.mapping().searchAnalysisOf(field, options);
     }
 
     private String normalized(String path, String text) {

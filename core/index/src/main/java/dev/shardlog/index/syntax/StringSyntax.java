@@ -1,23 +1,29 @@
 package dev.shardlog.index.syntax;
 
+import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.index.store.Analyzers;
 import dev.shardlog.query.queries.Bool;
 import dev.shardlog.query.queries.MinimumMatch;
 import dev.shardlog.query.queries.Query;
 import dev.shardlog.query.queries.QueryParser;
+import dev.shardlog.query.queries.QueryString;
 import dev.shardlog.runtime.Failure;
 import org.apache.lucene.queryparser.classic.QueryParserBase;
 import org.apache.lucene.search.BooleanQuery;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the queries that are written as one string. */
-public final class StringSyntax {
+public final class StringSyntax implements QueryString.Syntax {
     private static final int MAX_BRACKETS = 200;
 
-    private StringSyntax() {}
+    @Override
+    public String normalize(Analysis normalizer, String text) {
+        return Analyzers.normalize(normalizer, text);
+    }
 
-    /** A {@link dev.shardlog.query.queries.QueryString.Syntax}. */
-    public static Query read(QueryParser parser, boolean simple, JsonNode options) {
+    @Override
+    public Query read(QueryParser parser, boolean simple, JsonNode options) {
         String text = Json.scalar("query", options.get("query"));
         text = Json.flag(options, "escape", false) ? QueryParserBase.escape(text) : text;
         checkDepth(text);

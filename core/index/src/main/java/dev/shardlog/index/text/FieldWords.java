@@ -56,6 +56,10 @@ final class FieldWords {
         position += positions;
     }
 
+    void forgetLength() {
+        lengths[docCount - 1] = Math.min(1, lengths[docCount - 1]);
+    }
+
     /** Whether the latest value was this document's. */
     boolean endsWith(int doc) {
         return docCount > 0 && docs[docCount - 1] == doc;

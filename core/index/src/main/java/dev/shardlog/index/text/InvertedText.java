@@ -25,9 +25,15 @@ public final class InvertedText {
     /** Between the values of an array, so that no phrase spans two. */
     public static final int POSITION_GAP = 100;
 
+    /** Only synonyms and replacements, whose growth no check of a document foresees, reach it. Words past it are left out. */
+    private static final long MOST_BYTES_OF_DOCUMENT = 128 << 20;
+
+    private static final int BYTES_PER_WORD = 16;
+
     private final Map<String, FieldWords> fields = new HashMap<>();
     private final List<String> ofDocument = new ArrayList<>();
     private final AsciiWords ascii = new AsciiWords();
+    private long bytesOfDocument;
 
     public boolean has(String name) {
         return fields.containsKey(name);
@@ -47,8 +53,9 @@ public final class InvertedText {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             PositionIncrementAttribute step = tokens.addAttribute(PositionIncrementAttribute.class);
             tokens.reset();
-            while (tokens.incrementToken()) {
+            while (bytesOfDocument < MOST_BYTES_OF_DOCUMENT && tokens.incrementToken()) {
                 BytesRef word = term.getBytesRef();
+                bytesOfDocument += BYTES_PER_WORD + word.length;
                 field.word(word.bytes, word.offset, word.length, step.getPositionIncrement());
             }
             tokens.end();
@@ -56,6 +63,11 @@ public final class InvertedText {
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }
+    }
+
+    /** Makes the latest document's field score as if it had one word, as a field without norms does. */
+    public void forgetLength(String name) {
+        requireNonNull(fields.get(name)).forgetLength();
     }
 
     /** Tells each field of the latest document whose norm leaves out some words, and how many. */
@@ -67,6 +79,7 @@ public final class InvertedText {
             }
         }
         ofDocument.clear();
+        bytesOfDocument = 0;
     }
 
     /** @param rest the same documents with their other fields, and with each of these as a text field that has no words */

@@ -29,7 +29,7 @@ final class StockIndexing {
             @Override
             protected Analyzer getWrappedAnalyzer(String name) {
                 Field field = mapping.searchable(name.substring(name.indexOf('/') + 1));
-                return Analyzers.of(field == null ? Analysis.STANDARD : field.analysis());
+                return Analyzers.of(field == null ? Analysis.STANDARD : mapping.analysisOf(field));
             }
 
             @Override

@@ -3,7 +3,7 @@ package dev.shardlog.index.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.documents.mapping.MappingJson;
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.protocol.Write;
@@ -33,7 +33,7 @@ class StoreMemoryTest {
     private Copy copy(String properties) throws Exception {
         byte[] mapping = ("{\"mappings\":{\"properties\":" + properties + "}}").getBytes(UTF_8);
         history.state = history.state.apply(
-                history.mappings.extend(history.state, "shop", MappingJson.parse(Json.read(mapping))));
+                history.mappings.extend(history.state, "shop", Declaration.ofNewIndex(Json.read(mapping))));
         return new Copy(history, History.SHARDS, random, BUDGET, List.of());
     }
 

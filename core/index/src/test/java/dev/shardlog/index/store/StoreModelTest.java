@@ -3,7 +3,7 @@ package dev.shardlog.index.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.documents.mapping.MappingJson;
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Drops;
@@ -50,7 +50,7 @@ class StoreModelTest {
         cramped = seed >= 18;
         RandomWrites writes = new RandomWrites(random, large ? 1500 : 40);
         history.state = history.state.apply(history.mappings.extend(
-                history.state, "shop", MappingJson.parse(Json.read(RandomWrites.MAPPING.getBytes(UTF_8)))));
+                history.state, "shop", Declaration.ofNewIndex(Json.read(RandomWrites.MAPPING.getBytes(UTF_8)))));
         copies.add(new Copy(history, History.SHARDS, random, changedBytes, List.of()));
         copies.add(new Copy(history, History.SHARDS, random, changedBytes, List.of()));
         for (int step = 0; step < STEPS; step++) {

@@ -150,7 +150,7 @@ record ViewCheck(
             @Override
             public void text(String path, Field field, String text) {
                 try {
-                    Analyzers.words(field.analysis(), text, Integer.MAX_VALUE)
+                    Analyzers.words(history.mappingOf(scope).analysisOf(field), text, Integer.MAX_VALUE)
                             .forEach(word -> facts.add(Schema.scoped(scope, path) + " has " + word.text()));
                 } catch (IOException impossible) {
                     throw new UncheckedIOException(impossible);

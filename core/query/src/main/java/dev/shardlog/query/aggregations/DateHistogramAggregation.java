@@ -59,7 +59,7 @@ public record DateHistogramAggregation(
             throw Failure.invalid("[date_histogram] is not supported on [" + found.path() + "], which is a "
                     + found.type().label());
         }
-        DateFormat format = DateFormat.parse(body);
+        DateFormat format = DateFormat.parse(body, found.dateFormat());
         DateRounding rounding = DateRounding.parse(body, format.zone());
         JsonNode bounds = body.has("extended_bounds") ? body.get("extended_bounds") : Json.object();
         Json.allow("extended_bounds", bounds, "min", "max");

@@ -35,7 +35,7 @@ public record DocValueField(SearchColumn column, DateFormat format) {
                         Unsupported.refuse(
                                 "[format] is not supported in [docvalue_fields] for [" + path + "], which is no date");
                     }
-                    fields.add(new DocValueField(column, formatted ? DateFormat.parse(options) : DateFormat.USUAL));
+                    fields.add(new DocValueField(column, formatted ? DateFormat.parse(options) : column.dateFormat()));
                 }
             }
             if (fields.size() > MAX_FIELDS) {

@@ -101,7 +101,7 @@ public record Highlight(
                                 new Highlight(
                                         path,
                                         parser.mapping().fields().containsKey(path) ? path : Mapping.parentOf(path),
-                                        field.type() == FieldType.TEXT ? field.analysis() : null,
+                                        parser.indexedBy(field),
                                         field.ignoreAbove(),
                                         query,
                                         anyField,

@@ -1,6 +1,7 @@
 package dev.shardlog.query.messages;
 
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.query.aggregations.Partial;
 import dev.shardlog.query.hits.SearchHit;
@@ -147,6 +148,14 @@ public final class IndexerMessages {
             return new Part(scope, total, exact, bestScore, hits, aggregations);
         }
     }
+
+    /**
+     * Builds an analyser, and lists the words that it finds.
+     *
+     * @param gap the positions between two texts
+     */
+    @WireName("indexer.analyze")
+    public record Analyze(Analysis analysis, List<String> texts, int gap, String token) implements Request<JsonReply> {}
 
     /** Stops applying one shard for a moment, and tells where, so that replicas can be compared at one position. */
     @WireName("indexer.hold-shard")

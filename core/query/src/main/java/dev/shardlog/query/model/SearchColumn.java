@@ -2,6 +2,7 @@ package dev.shardlog.query.model;
 
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.runtime.Failure;
@@ -24,8 +25,14 @@ import tools.jackson.databind.node.ObjectNode;
  * @param type null if none of them has the field
  * @param floatIn the indexes that round its values to a {@code float}
  * @param mixedIn the indexes whose longs, and doubles of a dynamic number, have to be read as one column of doubles
+ * @param format that of its dates, unless it is the usual one
  */
-public record SearchColumn(String path, @Nullable FieldType type, List<String> floatIn, List<String> mixedIn) {
+public record SearchColumn(
+        String path,
+        @Nullable FieldType type,
+        List<String> floatIn,
+        List<String> mixedIn,
+        @Nullable DateFormat format) {
     private static final List<FieldType> WHOLE =
             List.of(FieldType.LONG, FieldType.INTEGER, FieldType.SHORT, FieldType.BYTE);
     private static final List<FieldType> REAL = List.of(FieldType.DOUBLE, FieldType.FLOAT);
@@ -36,11 +43,20 @@ public record SearchColumn(String path, @Nullable FieldType type, List<String> f
         this(path, type, List.of(), List.of());
     }
 
+    public SearchColumn(String path, @Nullable FieldType type, List<String> floatIn, List<String> mixedIn) {
+        this(path, type, floatIn, mixedIn, null);
+    }
+
+    public DateFormat dateFormat() {
+        return format == null ? DateFormat.USUAL : format;
+    }
+
     public static SearchColumn find(List<Mapping> mappings, String path) {
         if (Mapping.isReserved(path)) {
             throw Failure.invalid("sorting or aggregating by [" + path + "] is not supported");
         }
         FieldType common = null;
+        DateFormat format = null;
         List<String> floatIn = new ArrayList<>();
         List<String> mixedIn = new ArrayList<>();
         boolean dynamic = mappings.stream()
@@ -61,11 +77,14 @@ public record SearchColumn(String path, @Nullable FieldType type, List<String> f
             if (field.dynamicNumber() || WHOLE.contains(field.type())) {
                 mixedIn.add(mapping.index());
             }
+            if (format == null && field.options().format() != null) {
+                format = field.dateFormat();
+            }
             if (field.type() == FieldType.FLOAT) {
                 floatIn.add(mapping.index());
             }
         }
-        return new SearchColumn(path, common, floatIn, common == FieldType.DOUBLE ? mixedIn : List.of());
+        return new SearchColumn(path, common, floatIn, common == FieldType.DOUBLE ? mixedIn : List.of(), format);
     }
 
     /** @param dynamic whether some index has a dynamic number here, which is a long or a double by its values alone */
@@ -117,7 +136,8 @@ public record SearchColumn(String path, @Nullable FieldType type, List<String> f
             case KEYWORD -> Key.of(text);
             case BOOLEAN -> Key.of(text.equals("1") || (!text.equals("0") && Values.truth(path, text)) ? 1 : 0);
             case FLOAT, DOUBLE -> Key.of(Values.number(path, type, text));
-            default -> Key.of(Values.number(path, type == FieldType.DATE ? type : FieldType.LONG, text));
+            case DATE -> Key.of(format == null ? Values.number(path, type, text) : format.millis(path, text, false));
+            default -> Key.of(Values.number(path, FieldType.LONG, text));
         };
     }
 
@@ -131,7 +151,11 @@ public record SearchColumn(String path, @Nullable FieldType type, List<String> f
     /** Adds the readable form of a date or a boolean. */
     public void putReadable(ObjectNode json, String name, long number) {
         if (type == FieldType.DATE) {
-            json.put(name + "_as_string", DATE.format(Instant.ofEpochMilli(number)));
+            json.put(
+                    name + "_as_string",
+                    format == null
+                            ? DATE.format(Instant.ofEpochMilli(number))
+                            : format.printer().apply(number));
         } else if (type == FieldType.BOOLEAN) {
             json.put(name + "_as_string", String.valueOf(number != 0));
         }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.documents.writes.DocumentWalker;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
@@ -28,6 +29,9 @@ import tools.jackson.core.JacksonException;
  * away or behind, a short log can show that there are no such writes. It lives on a loop.
  */
 final class EarlierWrites {
+    /** Among paths, it stands for all. */
+    static final String ANY_FIELD = "";
+
     private static final Duration BEFORE_READING = Duration.ofSeconds(1);
     private static final long MOST_RECORDS = 200_000;
 
@@ -54,14 +58,26 @@ final class EarlierWrites {
             try {
                 return record.write().op().isForDocument()
                         && record.write().op() != Op.DELETE
-                        && !Collections.disjoint(
-                                DocumentWalker.check(mapping, record.write().doc(), record.rules())
-                                        .keySet(),
-                                paths);
-            } catch (Failure | JacksonException rejected) {
+                        && (mayMake(mapping, record.write().doc(), record, paths)
+                                || mayMake(
+                                        mapping,
+                                        Conditions.wholeDocument(record.write(), Conditions.of(record.write())),
+                                        record,
+                                        paths));
+            } catch (Failure malformed) {
                 return false;
             }
         });
+    }
+
+    private static boolean mayMake(Mapping mapping, byte[] doc, LogRecord record, Set<String> paths) {
+        try {
+            Set<String> made =
+                    DocumentWalker.check(mapping, doc, record.rules()).keySet();
+            return paths.contains(ANY_FIELD) ? !made.isEmpty() : !Collections.disjoint(made, paths);
+        } catch (Failure | JacksonException rejected) {
+            return false;
+        }
     }
 
     private CompletableFuture<Done> await(String index, Predicate<LogRecord> matters) {

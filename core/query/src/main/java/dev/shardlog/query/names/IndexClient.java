@@ -1,12 +1,17 @@
 package dev.shardlog.query.names;
 
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Growth;
+import dev.shardlog.documents.mapping.IndexDefinition;
+import dev.shardlog.documents.mapping.IndexSettings;
+import dev.shardlog.documents.mapping.IndexTemplates;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.mapping.NameChange;
@@ -23,15 +28,19 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -102,12 +111,14 @@ public final class IndexClient {
                     JsonNode aliases = json instanceof ObjectNode object && object.has("aliases")
                             ? object.remove("aliases")
                             : Json.object();
-                    Map<String, Field> fields = parseFields(json);
+
                     Map<String, Names.Target> targets = AliasJson.parseAll(index, aliases);
                     return access.read(state -> Names.isIndex(state, index) || Names.isAlias(state, index))
                             .thenCompose(taken -> taken ? Done.now() : documents.awaitIndexes())
-                            .thenCompose(applied -> changer.change(committer, change -> {
-                                change.create(access.mappings, index, fields);
+                            .thenCompose(applied -> access.read(state -> IndexTemplates.declare(state, index, json)))
+                            .thenCompose(declared -> verified(declared, IndexDefinition.NONE))
+                            .thenCompose(declared -> changer.change(committer, change -> {
+                                change.create(access.mappings, index, declared);
                                 targets.forEach((alias, target) -> join(change, alias, target));
                             }));
                 })
@@ -125,12 +136,35 @@ public final class IndexClient {
         change.addAlias(alias, target);
     }
 
-    private static Map<String, Field> parseFields(JsonNode request) {
-        try {
-            return MappingJson.parse(request);
-        } catch (Failure refused) {
-            throw request.path("settings").isEmpty() ? refused.as("mapper_parsing_exception") : refused;
-        }
+    private CompletableFuture<Declaration> verified(Declaration declared, IndexDefinition before) {
+        return documents
+                .analysis
+                .verify(declared.analysesBeyond(before), caller.name())
+                .thenApply(done -> declared);
+    }
+
+    /** {@code POST /INDEX/_analyze}, or without an index. */
+    public CompletableFuture<JsonReply> analyze(@Nullable String name, byte[] request, Principal asker) {
+        return access.read(state -> name == null ? new Mapping("", 0, Map.of()) : access.mappings.resolve(state, name))
+                .thenCompose(mapping -> documents.analysis.analyze(mapping, request, asker.name()));
+    }
+
+    public TemplateClient templates(IndexTemplates kind) {
+        return new TemplateClient(documents, kind, caller.name(), committer);
+    }
+
+    /** The indexes that an expression stands for, and the state that has them. */
+    public CompletableFuture<Map.Entry<ClusterState, List<Mapping>>> find(String expression) {
+        return read(expression, Map::entry);
+    }
+
+    /** An expression without the names that stand for nothing. It may be empty. */
+    public CompletableFuture<String> withoutMissing(String expression) {
+        return documents
+                .awaitIndexes()
+                .thenCompose(applied -> access.read(state -> Names.parts(expression).stream()
+                        .filter(part -> part.contains("*") || Names.isIndex(state, part) || Names.isAlias(state, part))
+                        .collect(Collectors.joining(","))));
     }
 
     /** {@code DELETE /INDEX}. A write acknowledged before the call is deleted, and one sent after it starts anew. */
@@ -156,21 +190,40 @@ public final class IndexClient {
     }
 
     /** {@code GET /INDEX}. */
-    public CompletableFuture<JsonReply> describe(String expression) {
+    public CompletableFuture<JsonReply> describe(String expression, boolean flat) {
         return read(expression, (state, indexes) -> {
             Map<String, ObjectNode> aliases = AliasJson.render(state, List.of("*"));
             return byIndex(indexes, (mapping, json) -> {
                 json.set("aliases", aliases.getOrDefault(mapping.name(), Json.object()));
                 json.set("mappings", MappingJson.render(mapping));
-                json.putObject("settings")
-                        .putObject("index")
-                        .put("number_of_shards", Integer.toString(state.shards().size()))
-                        .put(
-                                "number_of_replicas",
-                                Integer.toString(state.layout().replicasOf(0).size() - 1))
-                        .put("provided_name", mapping.name());
+                json.set("settings", settingsOf(state, mapping, List.of("*"), flat));
             });
         });
+    }
+
+    /** {@code GET /INDEX/_settings/NAMES}. */
+    public CompletableFuture<JsonReply> settings(String expression, String names, boolean flat) {
+        return read(
+                expression,
+                (state, indexes) -> byIndex(
+                        indexes,
+                        (mapping, json) -> json.set("settings", settingsOf(state, mapping, Names.parts(names), flat))));
+    }
+
+    private static ObjectNode settingsOf(ClusterState state, Mapping mapping, List<String> patterns, boolean flat) {
+        ObjectNode shown = IndexSettings.shown(state, mapping);
+        shown.retain(shown.propertyNames().stream()
+                .filter(name -> patterns.stream().anyMatch(pattern -> Names.matches(pattern, name)))
+                .collect(Collectors.toSet()));
+        return flat ? shown : IndexSettings.nested(shown);
+    }
+
+    /** {@code PUT /INDEX/_settings}. It changes all the indexes or none. */
+    public CompletableFuture<JsonReply> configure(String expression, byte[] request) {
+        return find(expression)
+                .thenCompose(found -> declare(
+                        state -> access.mappings.requireAll(state, Names.indexes(state, expression)),
+                        mapping -> Declaration.ofSettings(mapping, Json.read(request))));
     }
 
     private <T> CompletableFuture<T> read(String expression, BiFunction<ClusterState, List<Mapping>, T> answer) {
@@ -214,22 +267,36 @@ public final class IndexClient {
 
     /** {@code PUT /INDEX/_mapping}. It adds fields, and refuses to change one. */
     public CompletableFuture<JsonReply> extend(String name, byte[] request) {
-        return access.begin()
-                .thenCompose(ready -> {
-                    Map<String, Field> fields = parseFields(Json.object().set("mappings", Json.read(request)));
-                    return access.read(state -> state)
-                            .thenCompose(state -> awaitFields(state, Names.onlyIndex(state, name), fields.keySet()))
-                            .thenCompose(applied -> access.persist(() -> access.metadata
-                                    .sync()
-                                    .thenCompose(state -> extend(state, name, fields))
-                                    .handle((state, error) -> onlyOvertaken(error))));
-                })
-                .thenApply(overtaken -> {
-                    if (overtaken.isPresent()) {
-                        throw overtaken.get();
-                    }
-                    return JsonReply.of(200, acknowledgement());
-                });
+        return access.begin().thenCompose(ready -> {
+            JsonNode json = Json.read(request);
+            // What earlier writes make of their new fields must not depend on rules that came after them.
+            Set<String> paths = new HashSet<>(Declaration.pathsIn(json));
+            if (Stream.of("dynamic", "dynamic_templates", "date_detection").anyMatch(json::has)) {
+                paths.add(EarlierWrites.ANY_FIELD);
+            }
+            return access.read(state -> state)
+                    .thenCompose(state -> awaitFields(state, Names.onlyIndex(state, name), paths))
+                    .thenCompose(applied -> declare(
+                            state -> List.of(access.mappings.resolve(state, name)),
+                            mapping -> Declaration.ofMappings(mapping, json)));
+        });
+    }
+
+    private CompletableFuture<JsonReply> declare(
+            Function<ClusterState, List<Mapping>> indexes, Function<Mapping, Declaration> request) {
+        return new Replanner(access, committer).commit(state -> {
+            Growth growth = new Growth(state);
+            Set<Analysis> untried = new LinkedHashSet<>();
+            for (Mapping mapping : indexes.apply(state)) {
+                Declaration declared = request.apply(mapping);
+                growth.declare(mapping, declared);
+                untried.addAll(declared.analysesBeyond(mapping.definition()));
+            }
+            return documents
+                    .analysis
+                    .verify(List.copyOf(untried), caller.name())
+                    .thenApply(done -> growth.command());
+        });
     }
 
     /** An acknowledged write may be about to make or widen one of these fields. */
@@ -242,41 +309,6 @@ public final class IndexClient {
                 .allMatch(
                         path -> mapping.fields().containsKey(path) && !mapping.isWidenedBy(path, Field.DYNAMIC_DOUBLE));
         return settled ? Done.now() : earlier.awaitFields(mapping, paths);
-    }
-
-    /** Throws any other error, to be tried again. An order that is overtaken stays so. */
-    private static Optional<Failure> onlyOvertaken(@Nullable Throwable error) {
-        if (error != null && !Failure.of(error).label().equals(Failure.OVERTAKEN)) {
-            throw Failure.of(error);
-        }
-        return Optional.ofNullable(error).map(Failure::of);
-    }
-
-    private CompletableFuture<ClusterState> extend(ClusterState state, String name, Map<String, Field> fields) {
-        Mapping mapping = access.mappings.resolve(state, name);
-        int added = 0;
-        for (Map.Entry<String, Field> field : fields.entrySet()) {
-            Field known = mapping.fields().get(field.getKey());
-            if (known == null) {
-                added++;
-            } else if (!known.satisfies(field.getValue())) {
-                throw Failure.invalid("mapper [" + field.getKey() + "] cannot be changed"
-                        + (known.type() == field.getValue().type()
-                                ? ", not even by a new multi-field; add a field, or load a new index and swap an alias"
-                                : " from type [" + known.type().label() + "] to ["
-                                        + field.getValue().type().label() + "]"));
-            }
-        }
-        if (mapping.fields().size() + added > Mapping.MAX_FIELDS) {
-            throw Failure.invalid("the index would have more than " + Mapping.MAX_FIELDS + " fields");
-        }
-        return added == 0
-                ? completedFuture(state)
-                : committer
-                        .commit(
-                                access.mappings.extend(state, mapping.index(), fields),
-                                access.loop.timings().metadataCall())
-                        .exceptionally(Access::retryConflict);
     }
 
     /** {@code POST /_aliases}. All of its actions take effect at one moment, or none does. */

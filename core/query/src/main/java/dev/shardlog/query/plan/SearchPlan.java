@@ -3,6 +3,7 @@ package dev.shardlog.query.plan;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.aggregations.AggregationParser;
 import dev.shardlog.query.hits.HitDetails;
@@ -28,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param queries the JSON that {@link #queriesOf} gave
  * @param columns the paths that it sorts or aggregates by
  * @param nowMillis what its date math starts from
- * @param unread whether it has a {@link QueryString}, so that every indexer parses it again
+ * @param unread whether it has a {@link QueryString} or needs an analyser, so that every indexer parses it again
  */
 public record SearchPlan(long[] versions, byte[] queries, List<String> columns, long nowMillis, boolean unread) {
     /** The kind of the refusal of a search whose sorts or aggregations are outdated. */
@@ -83,6 +84,10 @@ public record SearchPlan(long[] versions, byte[] queries, List<String> columns, 
         for (int place = 0; place < versions.length; place++) {
             String index = scopes.get(place).index();
             Mapping mapping = mappings.find(state, index);
+            if (unread && (mapping == null ? state.version() : mapping.version()) < versions[place]) {
+                throw Failure.retryable(
+                        "this indexer has not heard of the latest mapping of [" + Names.nameOf(index) + "]");
+            }
             if (mapping == null || (!unread && mapping.version() <= versions[place])) {
                 continue;
             }

@@ -15,7 +15,7 @@ public record BoolPrefix(Match match) implements Query {
 
     static Query on(FieldQueries fields, String path, MatchOptions options) {
         Field field = path.equals("_id") ? null : fields.leaf(path);
-        if (field != null && field.type() == FieldType.KEYWORD && options.analysis() == null) {
+        if (field != null && field.type() == FieldType.KEYWORD && options.analyzer() == null) {
             return fields.prefix(path, options.text());
         }
         Query whole = Match.on(fields, path, options);

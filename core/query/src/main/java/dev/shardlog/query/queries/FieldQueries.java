@@ -37,12 +37,18 @@ final class FieldQueries {
 
     private final Mapping mapping;
     private final long nowMillis;
+    private final QueryAnalysis analysis;
     private int clauses;
     private int patterns;
 
-    FieldQueries(Mapping mapping, long nowMillis) {
+    FieldQueries(Mapping mapping, long nowMillis, QueryString.@Nullable Syntax syntax) {
+        this.analysis = new QueryAnalysis(mapping, syntax);
         this.mapping = mapping;
         this.nowMillis = nowMillis;
+    }
+
+    QueryAnalysis analysis() {
+        return analysis;
     }
 
     Mapping mapping() {
@@ -59,9 +65,13 @@ final class FieldQueries {
         return millisOf(path, text, format, roundUp) + ".0";
     }
 
-    private String withoutMath(String path, Field field, String text, boolean roundUp) {
-        return field.type() == FieldType.DATE && DateMath.isIn(text)
-                ? plainDate(path, text, DateFormat.USUAL, roundUp)
+    /** Without date math, the field's own format, or digits that the field drops. */
+    private String plain(String path, Field field, String text, boolean roundUp) {
+        if (field.type() != FieldType.DATE) {
+            return field.rounded(path, text);
+        }
+        return DateMath.isIn(text) || field.options().format() != null
+                ? plainDate(path, text, field.dateFormat(), roundUp)
                 : text;
     }
 
@@ -132,7 +142,16 @@ final class FieldQueries {
     }
 
     Query between(String path, @Nullable String from, boolean withFrom, @Nullable String to, boolean withTo) {
-        Field field = leaf(path);
+        return between(path, leaf(path), from, withFrom, to, withTo);
+    }
+
+    Query between(
+            String path,
+            @Nullable Field field,
+            @Nullable String from,
+            boolean withFrom,
+            @Nullable String to,
+            boolean withTo) {
         if (field == null) {
             return new MatchNone();
         }
@@ -166,10 +185,8 @@ final class FieldQueries {
                 ranges,
                 path,
                 field,
-                from == null
-                        ? LEAST
-                        : Values.bound(path, type, withoutMath(path, field, from, !withFrom), true, withFrom),
-                to == null ? GREATEST : Values.bound(path, type, withoutMath(path, field, to, withTo), false, withTo));
+                from == null ? LEAST : Values.bound(path, type, plain(path, field, from, !withFrom), true, withFrom),
+                to == null ? GREATEST : Values.bound(path, type, plain(path, field, to, withTo), false, withTo));
         if (field.equals(Field.DYNAMIC_DOUBLE)) {
             addRange(
                     ranges,
@@ -196,7 +213,9 @@ final class FieldQueries {
 
     Query fitting(String path, TermPattern pattern) {
         Field field = strings("a pattern", path);
-        return field == null ? new MatchNone() : new PatternMatch(path, accessTo(field), pattern);
+        return field == null
+                ? new MatchNone()
+                : new PatternMatch(path, accessTo(field), analysis.normalize(field, pattern));
     }
 
     Query fuzzy(String path, String term, Fuzziness fuzziness) {
@@ -284,15 +303,16 @@ final class FieldQueries {
         return !field.indexed() ? Query.Access.COLUMN : field.docValues() ? Query.Access.BOTH : Query.Access.INDEX;
     }
 
-    private static String boundOf(String path, Field field, String text) {
-        if (text.getBytes(UTF_8).length > MAX_BOUND_BYTES) {
+    private String boundOf(String path, Field field, String text) {
+        String term = termOf(path, field, text);
+        if (term.getBytes(UTF_8).length > MAX_BOUND_BYTES) {
             throw Failure.invalid(
                     "a prefix, bound or fuzzy term for [" + path + "] is longer than " + MAX_BOUND_BYTES + " bytes");
         }
-        return termOf(path, field, text);
+        return term;
     }
 
-    private static String termOf(String path, Field field, String text) {
+    private String termOf(String path, Field field, String text) {
         if (text.length() > MAX_TERM_CHARS) {
             throw Failure.invalid("a term for [" + path + "] is longer than " + MAX_TERM_CHARS + " characters");
         }
@@ -300,6 +320,8 @@ final class FieldQueries {
         if (field.type() == FieldType.BOOLEAN && text.isEmpty()) {
             throw Failure.invalid("[" + path + "] needs a boolean, not []");
         }
-        return field.type() == FieldType.BOOLEAN ? String.valueOf(Values.truth(path, text)) : text;
+        return field.type() == FieldType.BOOLEAN
+                ? String.valueOf(Values.truth(path, text))
+                : analysis.normalize(field, text);
     }
 }

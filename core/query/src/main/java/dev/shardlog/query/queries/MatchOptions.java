@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 record MatchOptions(
         JsonNode query,
         String text,
-        @Nullable Analysis analysis,
+        @Nullable String analyzer,
         Query wordless,
         boolean all,
         MinimumMatch minimum,
@@ -66,7 +66,7 @@ record MatchOptions(
         return new MatchOptions(
                 options.path("query"),
                 text,
-                options.has("analyzer") ? Analysis.parse(options, Analysis.STANDARD) : null,
+                options.has("analyzer") ? Json.scalar("analyzer", options.get("analyzer")) : null,
                 Json.choice(options, "zero_terms_query", Wordless.NONE) == Wordless.ALL
                         ? new MatchAll()
                         : new MatchNone(),
@@ -77,18 +77,25 @@ record MatchOptions(
                 Json.flag(options, "lenient", lenient));
     }
 
-    Analysis analysisOf(Field field) {
-        return analysis == null ? field.analysis() : analysis;
+    Analysis analysisOf(FieldQueries fields, Field field) {
+        return fields.analysis()
+                .light(
+                        analyzer == null
+                                ? fields.mapping().searchAnalysisOf(field)
+                                : fields.mapping().analyses().named(analyzer));
     }
 
     /** Only text is cut into words. Any other field is searched for the whole text. */
     Query onField(FieldQueries fields, String path, Function<Analysis, Query> onText) {
         Field field = path.equals("_id") ? null : fields.leaf(path);
         if (field != null && field.type() == FieldType.TEXT) {
-            return onText.apply(analysisOf(field));
+            return onText.apply(analysisOf(fields, field));
         }
 
-        if (field != null && analysis != null) {
+        if (analyzer != null) {
+            var _ = fields.mapping().analyses().named(analyzer);
+        }
+        if (field != null && analyzer != null) {
             throw Failure.invalid("[analyzer] is not supported on field [" + path + "], which is not text");
         }
         try {

@@ -6,7 +6,7 @@ import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,11 +41,11 @@ final class MultiMatchParser {
         float tieBreaker =
                 DisMax.parseTieBreaker(options, type == Type.MOST_FIELDS || type == Type.BOOL_PREFIX ? 1 : 0);
         List<Query> any = new ArrayList<>();
-        Map<Analysis, List<Match.Weighted>> blended = new EnumMap<>(Analysis.class);
+        Map<Analysis, List<Match.Weighted>> blended = new LinkedHashMap<>();
         boosts(patterns).forEach((path, boost) -> {
             Field field = path.equals("_id") ? null : fields.leaf(path);
             if (type == Type.CROSS_FIELDS && field != null && field.type() == FieldType.TEXT) {
-                blended.computeIfAbsent(match.analysisOf(field), analysis -> new ArrayList<>())
+                blended.computeIfAbsent(match.analysisOf(fields, field), analysis -> new ArrayList<>())
                         .add(new Match.Weighted(path, boost));
             } else {
                 Query one = switch (type) {

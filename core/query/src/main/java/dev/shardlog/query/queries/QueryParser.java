@@ -1,6 +1,9 @@
 package dev.shardlog.query.queries;
 
+import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.Failure;
@@ -30,7 +33,7 @@ public final class QueryParser {
 
     private final QueryString.@Nullable Syntax syntax;
     private final Map<String, Query> named = new LinkedHashMap<>();
-    private boolean leftUnread;
+
     private int wrappedChars;
     private int depth;
 
@@ -39,8 +42,15 @@ public final class QueryParser {
      * @param syntax null to leave each {@link QueryString} unread
      */
     public QueryParser(Mapping mapping, long nowMillis, QueryString.@Nullable Syntax syntax) {
-        this.fields = new FieldQueries(mapping, nowMillis);
+        this.fields = new FieldQueries(mapping, nowMillis, syntax);
         this.syntax = syntax;
+    }
+
+    /** What made a field's terms. Null if they are its values. */
+    public @Nullable Analysis indexedBy(Field field) {
+        return field.type() == FieldType.TEXT
+                ? fields.analysis().light(mapping().analysisOf(field))
+                : mapping().normalizerOf(field);
     }
 
     public Mapping mapping() {
@@ -64,7 +74,7 @@ public final class QueryParser {
 
     /** Whether it has given a {@link QueryString}. */
     public boolean hasLeftUnread() {
-        return leftUnread;
+        return fields.analysis().hasLeftUnread();
     }
 
     /** How many it has read so far. */
@@ -138,7 +148,7 @@ public final class QueryParser {
     private Query parseString(String kind, JsonNode options) {
         boolean simple = kind.startsWith("simple");
         QueryString.check(kind, simple, options);
-        leftUnread |= syntax == null;
+        fields.analysis().leaveToIndexers();
         return syntax == null ? new QueryString() : syntax.read(this, simple, options);
     }
 

@@ -1,5 +1,6 @@
 package dev.shardlog.query.queries;
 
+import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.Failure;
@@ -42,9 +43,12 @@ public record QueryString() implements Query {
             "enable_position_increments",
             "rewrite");
 
-    /** Turns such a query into others. */
+    /** Turns such a query into others, and does whatever else in parsing takes an analyser. */
     public interface Syntax {
         Query read(QueryParser parser, boolean simple, JsonNode options);
+
+        /** The term that a normaliser makes of a text. */
+        String normalize(Analysis normalizer, String text);
     }
 
     /** Checks all that can be without the syntax. */

@@ -1,6 +1,7 @@
 package dev.shardlog.query.queries;
 
 import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.FieldOptions;
 import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
@@ -37,11 +38,12 @@ final class RangeParser {
         boolean withFrom = !options.hasNonNull("gt") && Json.flag(options, "include_lower", true);
         boolean withTo = !options.hasNonNull("lt") && Json.flag(options, "include_upper", true);
         if (options.hasNonNull("format") || options.hasNonNull("time_zone")) {
-            DateFormat format = DateFormat.parse(options);
             Field field = fields.leaf(path);
+            DateFormat format = DateFormat.parse(options, field == null ? DateFormat.USUAL : field.dateFormat());
             if (field != null && field.type() == FieldType.DATE) {
                 from = from == null ? null : fields.plainDate(path, from, format, !withFrom);
                 to = to == null ? null : fields.plainDate(path, to, format, withTo);
+                return fields.between(path, field.with(FieldOptions.NONE), from, withFrom, to, withTo);
             }
         }
         return fields.between(path, from, withFrom, to, withTo);

@@ -102,7 +102,7 @@ public sealed interface ScoreFunction {
                     ? (double) fields.millisOf(
                             "origin",
                             options.has("origin") ? Json.scalar("origin", options.get("origin")) : "now",
-                            DateFormat.USUAL,
+                            column.dateFormat(),
                             false)
                     : Json.number(options, "origin", Double.NaN);
             Decay parsed = new Decay(

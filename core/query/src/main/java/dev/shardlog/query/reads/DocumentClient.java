@@ -42,6 +42,7 @@ public final class DocumentClient {
 
     public final Access access;
     public final Refresher refresher;
+    public final AnalysisClient analysis;
 
     private final SearchMemory memory;
     private final Gets gets;
@@ -51,6 +52,7 @@ public final class DocumentClient {
         this.memory = memory;
         this.access = access;
         this.refresher = new Refresher(access);
+        this.analysis = new AnalysisClient(access, network);
         this.gets = new Gets(access, network);
         this.outcomes = new OutcomeFinder(access, network, memory.mostForOne());
     }

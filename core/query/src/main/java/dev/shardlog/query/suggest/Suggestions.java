@@ -1,6 +1,5 @@
 package dev.shardlog.query.suggest;
 
-import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
@@ -65,7 +64,7 @@ public final class Suggestions {
                             return new Lookup(
                                     mapping.index(),
                                     path,
-                                    analysed ? Analysis.parse(options, field.analysis()) : null,
+                                    analysed ? mapping.searchAnalysisOf(field, options) : null,
                                     text,
                                     suggestion.spellers(),
                                     List.of());

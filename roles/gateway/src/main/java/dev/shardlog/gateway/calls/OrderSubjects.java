@@ -126,6 +126,22 @@ public final class OrderSubjects {
                 concat(concat(own, changed(inPath(call))), List.of(ANY_ALIAS)));
     }
 
+    /** Two names can stand for one index, so it yields to later settings of the indexes themselves. */
+    public static Subjects indexSettings(ApiCall call, ClusterState state) {
+        Subjects mapping = mapping(call, state);
+        List<String> indexes = List.copyOf(Names.indexes(state, call.indexes()));
+        List<String> own = named("index-settings", indexes);
+        return new Subjects(
+                concat(mapping.overtakes(), own),
+                concat(
+                        concat(mapping.yieldsTo(), own),
+                        hasPattern(inPath(call)) ? List.of(ANY_INDEX) : changed(indexes)));
+    }
+
+    public static Subjects template(ApiCall call) {
+        return Subjects.of(Subjects.named("template", call.variable("name")));
+    }
+
     private static List<String> inPath(ApiCall call) {
         return List.of(call.indexes().split(",", -1));
     }

@@ -61,6 +61,20 @@ record Action(
                 throw invalid("compare and write operations can not be used with upsert");
             }
             Conditions conditions = conditions(verb, id, options, update.flags());
+            if (update.upsert() != null && update.upsert().length > Conditions.MAX_UPSERT_BYTES) {
+                return new Action(
+                        verb,
+                        name,
+                        id,
+                        update.doc(),
+                        conditions,
+                        null,
+                        new Failure(
+                                Failure.Kind.TOO_LARGE,
+                                "an [upsert] that differs from [doc] may have " + Conditions.MAX_UPSERT_BYTES
+                                        + " bytes"));
+            }
+            conditions = update.upsert() == null ? conditions : conditions.orCreating(update.upsert());
             return new Action(
                     verb, name, id, update.doc(), conditions, update.source(), refusal(verb, id, update.doc()));
         }

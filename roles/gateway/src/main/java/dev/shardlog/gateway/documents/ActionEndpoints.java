@@ -16,6 +16,7 @@ import dev.shardlog.gateway.log.WriteDeadlines;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Limits;
+import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.messages.Bugs;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.runtime.Failure;
@@ -64,8 +65,9 @@ public final class ActionEndpoints {
         this.deadlines = new WriteDeadlines(loop);
     }
 
-    public void addTo(RouteTable routes) {
-        List<String> common = List.of("refresh", "timeout");
+    public void addTo(RouteTable routes, SearchClient search) {
+        new ByQueryEndpoints(loop, search, writer, memory, offload).addTo(routes);
+        List<String> common = List.of("refresh", "timeout", "wait_for_active_shards", "require_alias=false");
         List<String> compared = with(common, List.of("if_seq_no", "if_primary_term"));
         List<String> versioned = with(compared, List.of("version", "version_type"));
         List<String> indexing = with(versioned, List.of("op_type"));

@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a request's actions through the log, once each, and finds out what they did. It lives on the loop. */
@@ -114,7 +115,8 @@ final class ActionWriter {
         }
         return item.action.verb() == Action.Verb.DELETE
                 ? !item.keepsIndexAbsent() && !Names.isIndex(state, index)
-                : documents.needsGrowth(state, index, item.action.doc());
+                : Stream.of(item.action.doc(), item.action.conditions().upsert())
+                        .anyMatch(doc -> doc != null && documents.needsGrowth(state, index, doc));
     }
 
     private CompletableFuture<List<Ack>> write(ClusterState state, Request request) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.documents.writes.Conditions;
+import dev.shardlog.documents.writes.DocumentWalker;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
@@ -74,7 +75,13 @@ final class Item {
                         ? null
                         : ApiError.of(404, "document_missing_exception", "[" + id + "]: document missing");
             case CONFLICT -> ApiError.of(Failure.conflict(outcome.reason()));
-            case REJECTED -> ApiError.of(400, "mapper_parsing_exception", outcome.reason());
+            case REJECTED ->
+                ApiError.of(
+                        400,
+                        outcome.reason().startsWith(DocumentWalker.STRICT)
+                                ? "strict_dynamic_mapping_exception"
+                                : "mapper_parsing_exception",
+                        outcome.reason());
             case NO_INDEX -> ApiError.of(404, "index_not_found_exception", outcome.reason());
             case ACCEPTED, FORGOTTEN ->
                 unknown("the write is durable at position " + ack.position() + " of shard " + ack.shard()

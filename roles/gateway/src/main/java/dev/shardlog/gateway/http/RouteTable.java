@@ -69,7 +69,7 @@ public final class RouteTable {
         this.gzip = gzip;
     }
 
-    /** Adds a route such as {@code GET,POST /{index}/_refresh}, with the query parameters that it takes. */
+    /** Adds a route such as {@code GET,POST /{index}/_refresh}, with the query parameters that it takes. One such as {@code local=false} is taken only with that value. */
     public void add(Permission permission, String route, Endpoint endpoint, String... parameters) {
         add(permission, route, endpoint, List.of(parameters), false);
     }
@@ -134,7 +134,9 @@ public final class RouteTable {
         for (String parameter : target.query().keySet()) {
             if (!parameter.equals(PRETTY)
                     && !parameter.equals(FILTER_PATH)
-                    && !route.parameters().contains(parameter)) {
+                    && !route.parameters().contains(parameter)
+                    && !route.parameters()
+                            .contains(parameter + "=" + target.query().get(parameter))) {
                 throw Failure.invalid("the parameter '" + parameter + "' is not supported on " + route.path()
                         + (route.parameters().isEmpty()
                                 ? ""

@@ -23,7 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The cluster's health and its nodes. */
+/** The cluster's status and its nodes. */
 public final class ClusterEndpoints {
     record About(String name, String clusterName, String clusterUuid, Dialect version, String tagline) {}
 
@@ -39,8 +39,10 @@ public final class ClusterEndpoints {
             String minimumWireCompatibilityVersion,
             String minimumIndexCompatibilityVersion) {}
 
-    private static final Dialect DIALECT =
-            new Dialect("opensearch", "3.5.0", "shardlog", "unknown", "unknown", false, "10", "3.5.0", "3.5.0");
+    static final String CLUSTER_NAME = "shardlog";
+
+    static final Dialect DIALECT =
+            new Dialect("opensearch", "3.5.0", "shardlog", "unknown", "unknown", false, "10.6.0", "3.5.0", "3.5.0");
 
     private static final Duration MEMBERS_GRACE = Duration.ofMillis(200);
 
@@ -69,18 +71,12 @@ public final class ClusterEndpoints {
     /** It asks nobody, so clients use it to tell a hung node from a slow request. */
     public Reply about() {
         String id = metadata.state().settings().id();
-        return Replies.ok(new About(node, "shardlog", id, DIALECT, "The search database whose log moves"));
+        return Replies.ok(new About(node, CLUSTER_NAME, id, DIALECT, "The search database whose log moves"));
     }
 
     public CompletableFuture<Reply> version(ApiCall call) {
         return (call.flag("local", false) ? completedFuture(metadata.state()) : surveyor.synced())
                 .thenApply(state -> Replies.ok(new MetadataVersion(state.version())));
-    }
-
-    public CompletableFuture<Reply> health(ApiCall call) {
-        return surveyor.survey()
-                .thenCompose(survey ->
-                        offload.run(() -> Replies.ok(Diagnosis.of(survey).health())));
     }
 
     public CompletableFuture<Reply> status(ApiCall call) {

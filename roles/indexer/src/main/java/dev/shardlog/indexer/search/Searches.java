@@ -1,5 +1,7 @@
 package dev.shardlog.indexer.search;
 
+import dev.shardlog.index.analysis.Recipes;
+import dev.shardlog.index.analysis.TokenLister;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SegmentWorkers;
@@ -13,6 +15,7 @@ import dev.shardlog.indexer.replica.Replica;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.query.messages.Bugs;
 import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.plan.Search;
@@ -29,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.AlreadyClosedException;
@@ -40,6 +44,9 @@ public final class Searches {
 
     /** Visiting this many documents takes several times as long as waking a thread. */
     private static final int DOCUMENTS_PER_THREAD = 200_000;
+
+    /** For the longest texts of an {@code _analyze}, and their tokens. */
+    private static final int ANALYSIS_BYTES = 4 << 20;
 
     private interface Job<T> {
         T run(List<View> partitions, Budget budget) throws IOException;
@@ -134,12 +141,26 @@ public final class Searches {
                 });
     }
 
+    /** The analyser is not kept, since it may be one that no index has. */
+    public CompletableFuture<JsonReply> analyze(IndexerMessages.Analyze asked) {
+        return memory.during(reserved -> {
+            reserved.add(ANALYSIS_BYTES);
+            return workers.of(asked.token()).run(() -> {
+                try (Analyzer analyzer = Recipes.build(asked.analysis())) {
+                    return JsonReply.of(200, TokenLister.list(analyzer, asked.texts(), asked.gap()));
+                } catch (IOException | RuntimeException | StackOverflowError | AssertionError error) {
+                    throw Bugs.contain("an analysis", error);
+                }
+            });
+        });
+    }
+
     /** Call with the views in hand. Only then is this node's state sure to have all their fields. */
     private Search updated(Search search) {
         SearchPlan plan = search.plan();
         return plan == null
                 ? search
-                : plan.update(search, around.mappings(), around.metadata().state(), StringSyntax::read);
+                : plan.update(search, around.mappings(), around.metadata().state(), new StringSyntax());
     }
 
     private <T> CompletableFuture<T> run(

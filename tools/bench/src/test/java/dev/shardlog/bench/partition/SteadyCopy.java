@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.mapping.Mappings;
@@ -75,7 +76,7 @@ final class SteadyCopy {
         ClusterState created = ClusterState.UNCREATED.apply(
                 new Command.Create(settings, List.of(new BackendSpec("brokers", Role.BROKER)), "brokers"));
         var fields = MappingJson.parse(Json.read(("{\"mappings\":" + mappingsJson + "}").getBytes(UTF_8)));
-        ClusterState mapped = created.apply(mappings.extend(created, SteadyFeed.INDEX, fields));
+        ClusterState mapped = created.apply(mappings.extend(created, SteadyFeed.INDEX, new Declaration(fields)));
         List<Integer> all = IntStream.range(0, shards).boxed().toList();
         CheckedFolder folder = new CheckedFolder(
                 new DeferringFolder(new DiskFolder(Files.createDirectories(path))),

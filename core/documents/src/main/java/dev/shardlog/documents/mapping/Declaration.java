@@ -1,0 +1,181 @@
+package dev.shardlog.documents.mapping;
+
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * What a request makes of an index, checked. A replica may judge a write by any version of the mapping, and a replay uses the last.
+ * So no declaration may change what becomes of a write that an earlier version could already decide.
+ *
+ * @param fields the new ones, each object before its members
+ */
+public record Declaration(IndexDefinition definition, Map<String, Field> fields) {
+
+    private static final String BAD_MAPPING = "mapper_parsing_exception";
+
+    public Declaration(Map<String, Field> fields) {
+        this(IndexDefinition.NONE, fields);
+    }
+
+    /** Reads the {@code settings} and {@code mappings} of a new index. */
+    public static Declaration ofNewIndex(JsonNode request) {
+        Mapping empty = new Mapping("", 0, Map.of());
+        Json.allow("create index", request, "mappings", "settings");
+        IndexDefinition configured =
+                request.has("settings") ? configured(empty, request.get("settings")) : IndexDefinition.NONE;
+        return request.has("mappings")
+                ? ofMappings(new Mapping("", 0, Map.of(), configured), request.get("mappings"), false)
+                : new Declaration(configured, Map.of());
+    }
+
+    /** Reads the body of {@code PUT /INDEX/_settings}. */
+    public static Declaration ofSettings(Mapping known, JsonNode request) {
+        IndexDefinition after =
+                configured(known, request.size() == 1 && request.has("settings") ? request.get("settings") : request);
+        Mapping changed = new Mapping(known.index(), known.version(), known.fields(), after);
+        known.fields().forEach((path, field) -> {
+            if (!indexingOf(known, field).equals(indexingOf(changed, field))) {
+                throw Failure.invalid("the analysis that indexes [" + path
+                        + "] cannot be changed; change a [search_analyzer], or load a new index and swap an alias");
+            }
+        });
+        after.templateFields().forEach(field -> indexingOf(changed, field));
+        return new Declaration(after, Map.of());
+    }
+
+    private static IndexDefinition configured(Mapping known, JsonNode settings) {
+        IndexDefinition before = known.definition();
+        return new IndexDefinition(
+                parsing("settings_exception", () -> IndexSettings.changed(before.settings(), settings)),
+                before.options(),
+                before.root().late(),
+                before.copies());
+    }
+
+    /** Reads the body of {@code PUT /INDEX/_mapping}. */
+    public static Declaration ofMappings(Mapping known, JsonNode request) {
+        return ofMappings(known, request, true);
+    }
+
+    private static Declaration ofMappings(Mapping known, JsonNode json, boolean late) {
+        Declaration asked = parsing(BAD_MAPPING, () -> parse(known, json, late));
+        FieldOptions before = known.definition().root();
+        if (before.isClosed() && before.dynamic() != asked.definition.root().dynamic()) {
+            throw Failure.invalid(
+                    "[dynamic] cannot be changed once it is false or strict; load a new index and swap an alias");
+        }
+        Map<String, Field> added = new LinkedHashMap<>();
+        asked.fields.forEach((path, field) -> {
+            if (isNew(known, path, field)) {
+                added.put(path, late ? field.with(field.options().asLate()) : field);
+            }
+        });
+        if (known.fields().size() + added.size() > Mapping.MAX_FIELDS) {
+            throw Failure.invalid("the index would have more than " + Mapping.MAX_FIELDS + " fields");
+        }
+        boolean ignoresMore = before.late() != asked.definition.root().late()
+                || added.values().stream().anyMatch(field -> field.options().late());
+        if (ignoresMore && !known.mayIgnoreMore()) {
+            throw Failure.invalid("[dynamic] and [enabled] cannot be made false in an index of over "
+                    + Mapping.MAX_FIELDS_TO_IGNORE + " fields");
+        }
+        Stream.concat(added.values().stream(), asked.definition.templateFields())
+                .flatMap(field -> field.options().copyTo().stream())
+                .toList()
+                .forEach(target -> markCopied(known, target, added));
+        return new Declaration(asked.definition, added);
+    }
+
+    /** The paths that the body of {@code PUT /INDEX/_mapping} declares. */
+    public static Set<String> pathsIn(JsonNode request) {
+        return parsing(BAD_MAPPING, () -> MappingJson.parseMappings(request)).keySet();
+    }
+
+    private static <T> T parsing(String errorType, Supplier<T> parser) {
+        try {
+            return Unsupported.gathering(parser);
+        } catch (Failure refused) {
+            throw refused.as(errorType);
+        }
+    }
+
+    private static Declaration parse(Mapping known, JsonNode json, boolean late) {
+        Map<String, Field> fields = MappingJson.parseMappings(json);
+        IndexDefinition before = known.definition();
+        ObjectNode options =
+                Json.object().setAll(before.options()).setAll((ObjectNode) json).retain(IndexDefinition.OPTIONS);
+        Optional.ofNullable(FieldJson.dynamicOf(options))
+                .ifPresent(dynamic -> options.put("dynamic", Json.label(dynamic)));
+        IndexDefinition after = new IndexDefinition(
+                before.settings(),
+                options,
+                before.root().isClosed()
+                        ? before.root().late()
+                        : late && FieldJson.dynamicOf(options) == FieldOptions.Dynamic.FALSE,
+                before.copies() || json.findValue("copy_to") != null);
+        // What cannot be read back, such as a [_meta] that is too deep, must not be stored.
+        var _ = IndexDefinition.decode(after.encode());
+        Stream.concat(fields.values().stream(), after.templateFields()).forEach(field -> indexingOf(known, field));
+        return new Declaration(after, fields);
+    }
+
+    /** Fails if the field is there in another form, or has no place. */
+    private static boolean isNew(Mapping known, String path, Field field) {
+        Field old = known.fields().get(path);
+        if (old == null && known.rulesAround(path).isClosed()) {
+            throw Failure.invalid(
+                    "[" + path
+                            + "] cannot be added where [dynamic] is false or strict, or [enabled] is false; load a new index and swap an alias");
+        }
+        if (old != null && !(old.satisfies(field) && indexingOf(known, old).equals(indexingOf(known, field)))) {
+            throw Failure.invalid("mapper [" + path + "] cannot be changed"
+                    + (old.type() == field.type()
+                            ? ", not even by a new multi-field; add a field, or load a new index and swap an alias"
+                            : " from type [" + old.type().label() + "] to ["
+                                    + field.type().label() + "]"));
+        }
+        return old == null;
+    }
+
+    /** A column that takes copies cannot be changed in place, since it has more values than its own field. */
+    private static void markCopied(Mapping known, String target, Map<String, Field> added) {
+        Field field = added.getOrDefault(target, known.fields().get(target));
+        if (field == null || field.type() == FieldType.OBJECT || (field.isLive() && !added.containsKey(target))) {
+            throw Failure.invalid(
+                    "[copy_to] needs [" + target + "] to be a text field, or to be declared in the same request");
+        }
+        added.replace(target, field.with(field.options().asCopied()));
+    }
+
+    /** What makes the terms of a field and its multi-fields. Fails if any of them names an analyser that the index lacks. */
+    private static List<Analysis> indexingOf(Mapping mapping, Field field) {
+        List<Analysis> all = new ArrayList<>();
+        if (field.type() == FieldType.TEXT) {
+            var _ = mapping.searchAnalysisOf(field);
+            all.add(mapping.analysisOf(field));
+        }
+        Optional.ofNullable(mapping.normalizerOf(field)).ifPresent(all::add);
+        field.fields().values().forEach(other -> all.addAll(indexingOf(mapping, other)));
+        return all;
+    }
+
+    /** Those that an indexer has yet to try. */
+    public List<Analysis> analysesBeyond(IndexDefinition before) {
+        return definition.analyses().defined().stream()
+                .filter(analysis -> !before.analyses().defined().contains(analysis))
+                .distinct()
+                .toList();
+    }
+}

@@ -1,0 +1,116 @@
+package dev.shardlog.documents.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
+import dev.shardlog.runtime.Failure;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One of a mapping's {@code dynamic_templates}.
+ *
+ * @param conditions its patterns, by their option's name
+ * @param byKind for each kind of value that it takes, the field and its members, by what follows the field's path
+ */
+record DynamicTemplate(Map<String, String> conditions, Map<String, Map<String, Field>> byKind) {
+    private static final int MOST = 256;
+    private static final String STAND_IN = "template";
+    private static final List<String> CONDITIONS = List.of("match", "unmatch", "path_match", "path_unmatch");
+    private static final List<String> KINDS = List.of("string", "long", "double", "boolean", "date", "object");
+
+    static List<DynamicTemplate> parseAll(JsonNode list) {
+        if (list.size() > MOST || !(list.isArray() || list.isMissingNode())) {
+            throw Failure.invalid("[dynamic_templates] must be a list of at most " + MOST);
+        }
+        return list.valueStream()
+                .map(named -> parse(Json.onlyMember("dynamic_templates", named).getValue()))
+                .toList();
+    }
+
+    private static DynamicTemplate parse(JsonNode json) {
+        Json.allow(
+                "dynamic_templates",
+                json,
+                "match",
+                "unmatch",
+                "path_match",
+                "path_unmatch",
+                "match_pattern",
+                "match_mapping_type",
+                "mapping");
+        Unsupported.unlessDefault(json, "match_pattern", "simple");
+        Json.members("mapping", json.path("mapping"));
+        Map<String, String> conditions = new TreeMap<>();
+        CONDITIONS.stream().filter(json::has).forEach(name -> conditions.put(name, Json.scalar(name, json.get(name))));
+        if (conditions.values().stream().anyMatch(pattern -> pattern.length() > Mapping.MAX_PATH_CHARS)) {
+            throw Failure.invalid("a template's pattern may have at most " + Mapping.MAX_PATH_CHARS + " characters");
+        }
+        String asked = json.has("match_mapping_type")
+                ? Json.scalar("match_mapping_type", json.get("match_mapping_type"))
+                : "*";
+        String mapping = json.get("mapping").toString();
+        if (!asked.equals("*") && !KINDS.contains(asked)) {
+            throw Failure.invalid("[match_mapping_type] [" + asked + "] is not supported; use one of " + KINDS);
+        }
+        if (mapping.contains("{name}")) {
+            throw Failure.invalid("[{name}] is not supported in a dynamic template");
+        }
+        Map<String, Map<String, Field>> byKind = new TreeMap<>();
+        Failure misfit = null;
+        for (String kind : asked.equals("*") ? KINDS : List.of(asked)) {
+            try {
+                byKind.put(
+                        kind,
+                        Unsupported.gathering(() -> fieldsOf(
+                                mapping, kind.equals("string") ? "text" : kind.equals("double") ? "float" : kind)));
+            } catch (Failure notForThisKind) {
+                misfit = requireNonNullElse(misfit, notForThisKind);
+            }
+        }
+        if (byKind.isEmpty()) {
+            throw requireNonNull(misfit);
+        }
+        return new DynamicTemplate(conditions, byKind);
+    }
+
+    private static Map<String, Field> fieldsOf(String mapping, String usualType) {
+        ObjectNode field = Json.object().put("type", usualType).setAll((ObjectNode)
+                Json.read(mapping.replace("{dynamic_type}", usualType).getBytes(UTF_8)));
+        Map<String, Field> fields = new LinkedHashMap<>();
+        MappingJson.parseProperties(
+                        Json.object().set("properties", Json.object().set(STAND_IN, field)))
+                .forEach((path, each) -> fields.put(
+                        path.substring(STAND_IN.length()),
+                        each.with(each.options().asLate())));
+        return fields;
+    }
+
+    /** Null unless it is for this path, whose value would otherwise get the field {@code guess}. */
+    @Nullable
+    Map<String, Field> fieldsFor(String path, Field guess) {
+        String name = path.substring(path.lastIndexOf('.') + 1);
+        boolean fits = conditions.entrySet().stream()
+                .allMatch(condition ->
+                        Names.matches(condition.getValue(), condition.getKey().startsWith("path_") ? path : name)
+                                != condition.getKey().endsWith("unmatch"));
+        return fits
+                ? byKind.get(
+                        guess.type() == FieldType.TEXT ? "string" : guess.type().label())
+                : null;
+    }
+
+    Stream<Field> fields() {
+        return byKind.values().stream().flatMap(fields -> fields.values().stream());
+    }
+}

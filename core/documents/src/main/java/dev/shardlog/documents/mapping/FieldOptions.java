@@ -1,0 +1,81 @@
+package dev.shardlog.documents.mapping;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What few fields have. The names of its components are stored.
+ *
+ * @param copyTo the fields that are given its values too
+ * @param scale the factor of a {@code scaled_float}, which is kept as a rounded double; otherwise 0
+ * @param format of a date
+ * @param dynamic what an object does with members that are not declared; null to do as its parent does
+ * @param disabled whether an object is only kept in the source
+ * @param withoutNorms whether a text's length is left out of its scores
+ * @param copied whether other fields are copied to it
+ * @param late whether it ignores values, and came after its index, so that a replica may judge a write without knowing of it
+ * @param shown JSON of the options that change nothing here
+ */
+public record FieldOptions(
+        @Nullable String searchAnalyzer,
+        @Nullable String normalizer,
+        List<String> copyTo,
+        double scale,
+        @Nullable String format,
+        @Nullable Dynamic dynamic,
+        boolean disabled,
+        boolean withoutNorms,
+        boolean copied,
+        boolean late,
+        @Nullable String shown) {
+    public static final FieldOptions NONE = ofObject(null, false);
+
+    /** Their names are stored. */
+    public enum Dynamic {
+        TRUE,
+        FALSE,
+        STRICT
+    }
+
+    static FieldOptions ofObject(@Nullable Dynamic dynamic, boolean late) {
+        return new FieldOptions(null, null, List.of(), 0, null, dynamic, false, false, false, late, null);
+    }
+
+    /** Whether an object's undeclared members stay in the source alone. */
+    public boolean ignores() {
+        return disabled || dynamic == Dynamic.FALSE;
+    }
+
+    /** Whether an object never gets another field. */
+    public boolean isClosed() {
+        return ignores() || dynamic == Dynamic.STRICT;
+    }
+
+    FieldOptions asCopied() {
+        return with(true, late, shown);
+    }
+
+    FieldOptions asLate() {
+        return with(copied, ignores(), shown);
+    }
+
+    /** Only what a second declaration has to repeat. */
+    FieldOptions essence() {
+        return with(false, false, null);
+    }
+
+    private FieldOptions with(boolean isCopied, boolean isLate, @Nullable String inert) {
+        return new FieldOptions(
+                searchAnalyzer,
+                normalizer,
+                copyTo,
+                scale,
+                format,
+                dynamic,
+                disabled,
+                withoutNorms,
+                isCopied,
+                isLate,
+                inert);
+    }
+}

@@ -1,0 +1,141 @@
+package dev.shardlog.documents.mapping;
+
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.runtime.Failure;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** All that is declared of an index apart from its fields: its settings, and the options at the top of its mapping. It is immutable. */
+public final class IndexDefinition {
+    /** The options at the top of a mapping that are kept. */
+    static final List<String> OPTIONS =
+            List.of("dynamic", "dynamic_templates", "date_detection", "numeric_detection", "_meta");
+
+    public static final IndexDefinition NONE = new IndexDefinition(Json.object(), Json.object(), false, false);
+
+    private static final int MOST_BYTES = 1 << 20;
+
+    private final ObjectNode settings;
+    private final ObjectNode options;
+    private final boolean copies;
+    private final byte[] stored;
+    private final FieldOptions root;
+    private final Analyses analyses;
+    private final List<DynamicTemplate> templates;
+    private final boolean detectsDates;
+    private final boolean multiplies;
+
+    /**
+     * @param late see {@link FieldOptions#late}
+     * @param copies whether any field or template has {@code copy_to}
+     */
+    IndexDefinition(ObjectNode settings, ObjectNode options, boolean late, boolean copies) {
+        this.stored = Json.write(Json.object()
+                .put("late", late)
+                .put("copies", copies)
+                .set("settings", settings)
+                .set("options", options));
+        if (stored.length > MOST_BYTES) {
+            throw Failure.invalid("an index's settings, word lists, dynamic templates and [_meta] may have "
+                    + MOST_BYTES + " bytes together");
+        }
+        this.settings = settings;
+        this.options = options;
+        this.copies = copies;
+        this.root = FieldOptions.ofObject(FieldJson.dynamicOf(options), late);
+        JsonNode analysis = IndexSettings.nested(settings).at("/index/analysis");
+        this.analyses = new Analyses(analysis.isMissingNode() ? Json.object() : analysis);
+        this.templates = DynamicTemplate.parseAll(options.path("dynamic_templates"));
+        this.detectsDates = Json.flag(options, "date_detection", true);
+        this.multiplies = copies || analyses.defined().stream().anyMatch(each -> each.growth() > 1);
+    }
+
+    static IndexDefinition decode(byte[] stored) {
+        JsonNode json = Json.read(stored);
+        return new IndexDefinition(
+                (ObjectNode) json.get("settings"),
+                (ObjectNode) json.get("options"),
+                json.get("late").booleanValue(),
+                json.get("copies").booleanValue());
+    }
+
+    byte[] encode() {
+        return stored;
+    }
+
+    boolean isSameAs(IndexDefinition other) {
+        return Arrays.equals(stored, other.stored);
+    }
+
+    /** How much it counts toward {@link Capacity#MAX_FIELDS}. */
+    long weight() {
+        return (stored.length + analyses.recipeChars()) / IndexHeader.BYTES_PER_WEIGHT
+                + templateFields().count();
+    }
+
+    ObjectNode settings() {
+        return settings;
+    }
+
+    ObjectNode options() {
+        return options;
+    }
+
+    FieldOptions root() {
+        return root;
+    }
+
+    boolean copies() {
+        return copies;
+    }
+
+    Analyses analyses() {
+        return analyses;
+    }
+
+    Stream<Field> templateFields() {
+        return templates.stream().flatMap(DynamicTemplate::fields);
+    }
+
+    /** Whether a document can be indexed as more words than it has characters. */
+    public boolean multiplies() {
+        return multiplies;
+    }
+
+    /** What {@code date_detection} and the templates make of the fields that a document's values suggest. */
+    Map<String, Field> shape(Map<String, Field> guesses, Set<String> mapped) {
+        if (templates.isEmpty() && detectsDates) {
+            return guesses;
+        }
+        Map<String, Field> shaped = new LinkedHashMap<>();
+        guesses.forEach((path, guess) -> {
+            String parent = Mapping.parentOf(path);
+            Field around = shaped.get(parent);
+            boolean hasPlace = around == null
+                    ? !guesses.containsKey(parent)
+                    : around.type() == FieldType.OBJECT && !around.options().isClosed();
+            if (mapped.contains(path)) {
+                shaped.put(path, guess);
+            } else if (hasPlace && !shaped.containsKey(path)) {
+                Field usual = guess.type() == FieldType.DATE && !detectsDates ? Field.DYNAMIC_TEXT : guess;
+                templates.stream()
+                        .flatMap(template -> Stream.ofNullable(template.fieldsFor(path, usual)))
+                        .findFirst()
+                        .orElse(Map.of("", usual))
+                        .forEach((rest, field) -> {
+                            if (shaped.size() < Mapping.MAX_FIELDS) {
+                                shaped.put(path + rest, field);
+                            }
+                        });
+            }
+        });
+        return shaped;
+    }
+}

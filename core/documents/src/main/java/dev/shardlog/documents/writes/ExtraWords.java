@@ -1,0 +1,54 @@
+package dev.shardlog.documents.writes;
+
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.runtime.Failure;
+import tools.jackson.core.JacksonException;
+
+/** Bounds how many more words a document is indexed as, through n-grams, shingles and copies, than its size accounts for. */
+public final class ExtraWords implements DocumentWalker.Sink {
+    /** A document with more is rejected, so this never changes. */
+    public static final int MOST = 4 << 20;
+
+    /** What a copy costs besides its text. */
+    private static final int PER_COPY = 8;
+
+    private final Mapping mapping;
+    private long words;
+
+    private ExtraWords(Mapping mapping) {
+        this.mapping = mapping;
+    }
+
+    /** @param source one whose fields are all mapped, so that no later mapping changes the result */
+    private static long of(Mapping mapping, byte[] source) {
+        ExtraWords count = new ExtraWords(mapping);
+        var _ = DocumentWalker.walk(mapping, source, count);
+        return count.words;
+    }
+
+    public static long ofApplied(Mapping mapping, byte[] source) {
+        try {
+            return of(mapping, source);
+        } catch (JacksonException | Failure takenByEarlierRelease) {
+            return MOST;
+        }
+    }
+
+    static void check(Mapping mapping, byte[] source) {
+        if (mapping.definition().multiplies() && of(mapping, source) > MOST) {
+            throw Failure.invalid("its analysers and [copy_to] could make over " + MOST
+                    + " more words of the document, which is the limit");
+        }
+    }
+
+    @Override
+    public void text(String path, Field field, String text) {
+        words += (mapping.analysisOf(field).growth() - 1L) * text.length();
+    }
+
+    @Override
+    public void copy(Field target, String value) {
+        words += (1L + target.fields().size()) * (value.length() + PER_COPY);
+    }
+}

@@ -1,0 +1,124 @@
+package dev.shardlog.index.analysis;
+
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.CharFilter;
+import org.apache.lucene.analysis.charfilter.BaseCharFilter;
+import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
+import org.apache.lucene.analysis.charfilter.MappingCharFilter;
+import org.apache.lucene.analysis.charfilter.NormalizeCharMap;
+import org.jspecify.annotations.Nullable;
+
+/** The character filters, by OpenSearch's names. */
+final class CharFilters {
+    private static final int LONGEST_RULE = 128;
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|.)");
+
+    private CharFilters() {}
+
+    /** How long a filter may make a text. */
+    static long mostChars(int original) {
+        return 1024 + 4L * original;
+    }
+
+    static UnaryOperator<Reader> of(Part part) {
+        return switch (part.type()) {
+            case "html_strip" -> {
+                Set<String> kept = Set.copyOf(part.texts("escaped_tags"));
+                if (kept.size() > LONGEST_RULE) {
+                    throw Failure.invalid("[escaped_tags] may list at most " + LONGEST_RULE);
+                }
+                yield text -> new HTMLStripCharFilter(text, kept);
+            }
+            case "mapping" -> {
+                NormalizeCharMap.Builder rules = new NormalizeCharMap.Builder();
+                part.rules("mappings").forEach(rule -> rules.add(unescaped(rule.getKey()), unescaped(rule.getValue())));
+                NormalizeCharMap map = rules.build();
+                yield text -> new Bounded(new MappingCharFilter(map, text));
+            }
+            case "pattern_replace" -> {
+                TextPattern pattern = new TextPattern(
+                        part, Json.scalar("pattern", part.options().path("pattern")));
+                yield text -> new Bounded(new Replaced(text, pattern));
+            }
+            default -> throw Failure.invalid("the char_filter [" + part.type() + "] is not supported");
+        };
+    }
+
+    static String unescaped(String side) {
+        if (side.length() > LONGEST_RULE) {
+            throw Failure.invalid("each side of a rule in [mappings] may have at most " + LONGEST_RULE + " characters");
+        }
+        return ESCAPE.matcher(side).replaceAll(escape -> {
+            String code = escape.group(1);
+            return Matcher.quoteReplacement(
+                    code.length() > 1
+                            ? Character.toString(Integer.parseInt(code.substring(1), 16))
+                            : "ntrbf".contains(code) ? escape.group().translateEscapes() : code);
+        });
+    }
+
+    /** Ends a text that the filters so far have made too long. */
+    private static final class Bounded extends CharFilter {
+        private int chars;
+
+        Bounded(Reader text) {
+            super(text);
+        }
+
+        @Override
+        public int read(char[] into, int offset, int length) throws IOException {
+            int count = chars > mostChars(correctOffset(chars)) ? -1 : input.read(into, offset, length);
+            chars += Math.max(0, count);
+            return count;
+        }
+
+        @Override
+        protected int correct(int offset) {
+            return offset;
+        }
+    }
+
+    /** An offset within a replacement counts from the start of its match, and stays within that. */
+    private static final class Replaced extends BaseCharFilter {
+        private final TextPattern pattern;
+        private @Nullable Reader result;
+        private int shift;
+
+        Replaced(Reader text, TextPattern pattern) {
+            super(text);
+            this.pattern = pattern;
+        }
+
+        @Override
+        public int read(char[] into, int offset, int length) throws IOException {
+            if (result == null) {
+                result = new StringReader(pattern.replace(input.readAllAsString(), true, this::note));
+            }
+            return result.read(into, offset, length);
+        }
+
+        private void note(int textEnd, int resultEnd) {
+            int after = textEnd - resultEnd;
+            if (after > shift) {
+                addOffCorrectMap(resultEnd, after);
+            }
+            for (int added = resultEnd - (shift - after); added < resultEnd; added++) {
+                addOffCorrectMap(added, textEnd - 1 - added);
+            }
+            shift = after;
+        }
+
+        @Override
+        protected int correct(int offset) {
+            return Math.max(0, super.correct(offset));
+        }
+    }
+}

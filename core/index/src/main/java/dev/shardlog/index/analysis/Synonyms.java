@@ -1,0 +1,80 @@
+package dev.shardlog.index.analysis;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.io.StringReader;
+import java.text.ParseException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.synonym.SolrSynonymParser;
+import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
+import org.apache.lucene.analysis.synonym.SynonymMap;
+import org.apache.lucene.util.CharsRef;
+import org.apache.lucene.util.CharsRefBuilder;
+
+/** Reads rules of synonyms in Solr's format. A rule of n words makes n times n pairs, so it is those that are counted. */
+final class Synonyms extends SolrSynonymParser {
+    private static final int MOST_PAIR_CHARS = 8 << 20;
+    private static final int MOST_CHARS_FOR_ONE = 2048;
+
+    private final boolean lenient;
+    private final Map<String, Integer> charsByInput = new HashMap<>();
+    private long pairChars;
+
+    private Synonyms(Part part, Analyzer rules) {
+        super(true, part.flag("expand", true), rules);
+        this.lenient = part.flag("lenient", false);
+    }
+
+    @SuppressWarnings("deprecation") // Only the filter that makes no graph can index several words for one.
+    static UnaryOperator<TokenStream> of(Part part, Analyzer rules) throws IOException {
+        part.only("format", "solr");
+        part.only("synonym_analyzer", "");
+        Synonyms parser = new Synonyms(part, rules);
+        try {
+            parser.parse(new StringReader(String.join("\n", part.requiredTexts("synonyms"))));
+        } catch (ParseException malformed) {
+            throw Failure.invalid("[synonyms] cannot be read: " + malformed.getMessage() + ": "
+                    + requireNonNullElse(malformed.getCause(), malformed).getMessage());
+        }
+        SynonymMap map = parser.build();
+        if (map.fst == null) {
+            return in -> in;
+        }
+        return part.type().equals("synonym")
+                ? in -> new org.apache.lucene.analysis.synonym.SynonymFilter(in, map, false)
+                : in -> new SynonymGraphFilter(in, map, false);
+    }
+
+    @Override
+    public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
+        try {
+            return super.analyze(text, reuse);
+        } catch (IllegalArgumentException hasGaps) {
+            if (lenient) {
+                return new CharsRef();
+            }
+            throw hasGaps;
+        }
+    }
+
+    @Override
+    public void add(CharsRef input, CharsRef output, boolean keepsOriginal) {
+        pairChars += input.length + output.length + 1;
+        if (pairChars > MOST_PAIR_CHARS) {
+            throw Failure.invalid("the pairs of [synonyms] may have " + MOST_PAIR_CHARS + " characters together");
+        }
+        if (input.length > 0 && output.length > 0) {
+            if (input.length + charsByInput.merge(input.toString(), output.length, Integer::sum) > MOST_CHARS_FOR_ONE) {
+                throw Failure.invalid(
+                        "a word and its [synonyms] may have " + MOST_CHARS_FOR_ONE + " characters together");
+            }
+            super.add(input, output, keepsOriginal);
+        }
+    }
+}

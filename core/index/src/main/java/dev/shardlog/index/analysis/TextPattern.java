@@ -1,0 +1,181 @@
+package dev.shardlog.index.analysis;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/**
+ * A regular expression in a recipe. Java's own engine can take exponential time, and overflows the stack at a depth that differs
+ * between replicas, so RE2 runs these. It has no lookaround and no back references.
+ */
+final class TextPattern {
+    private static final int MOST_CHARS = 512;
+    private static final int MOST_STATES = 512;
+    private static final int MOST_REPEATS = 1000;
+
+    /** Finding one match is linear, but finding all may read the rest of the text for each. */
+    private static final int READS_PER_CHAR = 32;
+
+    private static final int FREE_READS = 1024;
+    private static final Pattern REPEAT = Pattern.compile("\\\\x\\{\\w+\\}|\\\\.|(\\d+),?\\}");
+    private static final Pattern PIECE = Pattern.compile("(?s)\\$(\\d)|\\\\(.)|([^$\\\\]+)|.");
+    private static final Pattern CLASS_SYNTAX = Pattern.compile(
+            "(?s)\\\\[pP]\\{(Alpha|Alnum|Digit|Punct|Space|Lower|Upper|ASCII|Blank|Cntrl)\\}|\\\\.|&&|.");
+
+    /** A part of the replacement: a group of the match, or else some text. */
+    private record Piece(int group, String text) {}
+
+    private final Pattern pattern;
+    private final List<Piece> replacement = new ArrayList<>();
+
+    TextPattern(Part part, String source) {
+        if (source.length() > MOST_CHARS
+                || part.text("replacement", "").length() > MOST_CHARS
+                || repeatsIn(source) > MOST_REPEATS) {
+            throw tooLarge();
+        }
+        try {
+            this.pattern = Pattern.compile(inSyntaxOfRe2(source), flagsOf(part));
+        } catch (PatternSyntaxException refused) {
+            throw Failure.invalid("the pattern [" + source + "] is not supported: " + refused.getDescription());
+        }
+        if (pattern.programSize() > MOST_STATES) {
+            throw tooLarge();
+        }
+        for (Matcher piece = PIECE.matcher(part.text("replacement", "")); piece.find(); ) {
+            String text = piece.group(2) != null ? piece.group(2) : piece.group(3);
+            replacement.add(text != null ? new Piece(-1, text) : new Piece(group(String.valueOf(piece.group(1))), ""));
+        }
+    }
+
+    private static Failure tooLarge() {
+        return Failure.invalid("a pattern or its replacement may have " + MOST_CHARS
+                + " characters, also once its repeats are written out");
+    }
+
+    /** As if each lay within the others. */
+    private static double repeatsIn(String source) {
+        double product = 1;
+        for (Matcher repeat = REPEAT.matcher(source); repeat.find(); ) {
+            product *= repeat.group(1) == null ? 1 : Math.max(1, Double.parseDouble(repeat.group(1)));
+        }
+        return product;
+    }
+
+    /** Respells Java's POSIX classes, and refuses the classes within classes that RE2 would take for plain characters. */
+    private static String inSyntaxOfRe2(String source) {
+        StringBuilder out = new StringBuilder();
+        boolean inClass = false;
+        for (Matcher next = CLASS_SYNTAX.matcher(source); next.find(); ) {
+            String text = next.group();
+            if (inClass && (text.equals("[") || text.equals("&&"))) {
+                throw Failure.invalid(
+                        "the pattern [" + source + "] is not supported: it combines classes of characters");
+            }
+            inClass = text.equals("[") || (inClass && !text.equals("]"));
+            if (next.group(1) != null) {
+                String posix =
+                        (text.startsWith("\\P") ? "[:^" : "[:") + next.group(1).toLowerCase(Locale.ROOT) + ":]";
+                text = inClass ? posix : "[" + posix + "]";
+            }
+            out.append(text);
+        }
+        return out.toString();
+    }
+
+    private static int flagsOf(Part part) {
+        return Stream.of(part.text("flags", "").toUpperCase(Locale.ROOT).split("\\|", -1))
+                .mapToInt(flag -> switch (flag) {
+                    case "", "UNICODE_CASE" -> 0;
+                    case "CASE_INSENSITIVE" -> Pattern.CASE_INSENSITIVE;
+                    case "MULTILINE" -> Pattern.MULTILINE;
+                    case "DOTALL" -> Pattern.DOTALL;
+                    default -> throw Failure.invalid("the flag [" + flag + "] is not supported in a pattern");
+                })
+                .reduce(0, (some, more) -> some | more);
+    }
+
+    /** Reads the number of one of its groups, or -1. */
+    int group(String number) {
+        if (!number.matches("-1|[0-9]{1,3}") || Integer.parseInt(number) > pattern.groupCount()) {
+            throw Failure.invalid("a group must be given by a number that the pattern has");
+        }
+        return Integer.parseInt(number);
+    }
+
+    /** The matches in one text. There are no more once it has been read too often. */
+    final class Matches implements CharSequence {
+        private final String text;
+        private long readsLeft;
+        final Matcher found;
+
+        Matches(String text) {
+            this.text = text;
+            this.readsLeft = FREE_READS + (long) READS_PER_CHAR * text.length();
+            this.found = pattern.matcher(this);
+        }
+
+        boolean next() {
+            return readsLeft > 0 && found.find();
+        }
+
+        @Override
+        public char charAt(int index) {
+            readsLeft--;
+            return text.charAt(index);
+        }
+
+        @Override
+        public int length() {
+            return text.length();
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return text.substring(start, end);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+
+    Matches in(String text) {
+        return new Matches(text);
+    }
+
+    /** Hears where each match ended in the text, and where its replacement ends in the result. */
+    interface Shifts {
+        void replaced(int textEnd, int resultEnd);
+    }
+
+    /** It leaves the rest of the text as it is once the result has outgrown {@link CharFilters#mostChars}. */
+    String replace(String text, boolean all, Shifts shifts) {
+        StringBuilder out = new StringBuilder();
+        long most = CharFilters.mostChars(text.length());
+        int copied = 0;
+        Matches matches = in(text);
+        for (boolean more = true; more && out.length() < most && matches.next(); more = all) {
+            out.append(text, copied, matches.found.start());
+            for (Piece piece : replacement) {
+                if (out.length() < most) {
+                    out.append(
+                            piece.group() < 0
+                                    ? piece.text()
+                                    : requireNonNullElse(matches.found.group(piece.group()), ""));
+                }
+            }
+            copied = matches.found.end();
+            shifts.replaced(copied, out.length());
+        }
+        return out.append(text, copied, text.length()).toString();
+    }
+}

@@ -1,0 +1,297 @@
+package dev.shardlog.gateway.documents;
+
+import static dev.shardlog.gateway.http.Permission.READ;
+import static dev.shardlog.gateway.http.Permission.WRITE;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.api.ApiError;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.Replies;
+import dev.shardlog.gateway.http.RouteTable;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.query.SearchClient;
+import dev.shardlog.query.SearchParameters;
+import dev.shardlog.query.messages.Bugs;
+import dev.shardlog.query.messages.JsonReply;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Offload;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Runs a {@link ByQuery}: it scrolls, and writes each page before it reads the next. It stops when its caller hangs up. */
+record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, WriteMemory memory, Offload offload) {
+    private static final Duration LONGEST_HOLD = Duration.ofMinutes(1);
+    private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final String KEEP_ALIVE = "5m";
+    private static final int BYTES_PER_WRITE = Limits.REQUEST_BYTES / 4;
+    private static final int MOST_BODY_BYTES = 1 << 20;
+
+    /** However many slices are asked for, one does the work. */
+    private static final List<String> COMMON = List.of(
+            "refresh",
+            "timeout",
+            "max_docs",
+            "scroll",
+            "slices",
+            "wait_for_active_shards",
+            "wait_for_completion=true",
+            "requests_per_second=-1",
+            "requests_per_second=-1.0",
+            "require_alias=false");
+
+    void addTo(RouteTable routes) {
+        String[] inPlace = Stream.of(
+                        COMMON,
+                        SearchParameters.FOR_COUNT,
+                        List.of("conflicts", "scroll_size", "request_cache", "search_type"))
+                .flatMap(List::stream)
+                .toArray(String[]::new);
+        routes.addWithBody(
+                WRITE,
+                "POST /{index}/_delete_by_query",
+                call -> run(call, () -> ByQuery.inPlace(Action.Verb.DELETE, call)),
+                inPlace);
+        routes.addWithBody(
+                WRITE,
+                "POST /{index}/_update_by_query",
+                call -> run(call, () -> ByQuery.inPlace(Action.Verb.INDEX, call)),
+                inPlace);
+        routes.addWithBody(
+                WRITE, "POST /_reindex", call -> run(call, () -> ByQuery.reindex(call)), COMMON.toArray(String[]::new));
+    }
+
+    private CompletableFuture<Reply> run(ApiCall call, Supplier<ByQuery> parse) {
+        READ.check(call.caller());
+        if (call.body().length > MOST_BODY_BYTES) {
+            throw new Failure(Failure.Kind.TOO_LARGE, "this request's body may have " + MOST_BODY_BYTES + " bytes");
+        }
+        return offload.run(call.body().length, parse)
+                .thenCompose(request -> search.documents().access.read(state -> checked(state, request)))
+                .thenCompose(request -> new Job(call, request).run());
+    }
+
+    private static ByQuery checked(ClusterState state, ByQuery request) {
+        String name = request.destination();
+        String index = name == null
+                ? null
+                : Names.writeIndex(name, Names.of(state, name).targets());
+        if (index != null && Names.indexes(state, request.indexes()).contains(index)) {
+            throw Action.invalid("reindex cannot write into an index that it reads from, [" + index + "]");
+        }
+        return request;
+    }
+
+    private final class Job {
+        private final ApiCall call;
+        private final ByQuery request;
+        private final boolean refreshes;
+        private final Duration hold;
+        private final long startNs = loop.nowNs();
+        private final Map<Outcome.Kind, Long> counts = new EnumMap<>(Outcome.Kind.class);
+
+        private final ArrayNode failures = Json.object().arrayNode();
+        private final CompletableFuture<Done> finished = new CompletableFuture<>();
+        private int status = 200;
+        private long written;
+        private int batches;
+        private int retries;
+
+        Job(ApiCall call, ByQuery request) {
+            this.call = call;
+            this.request = request;
+            this.refreshes = call.flag("refresh", false);
+            Duration asked =
+                    call.query().containsKey("timeout") ? call.duration("timeout", Duration.ofDays(1)) : LONGEST_HOLD;
+            this.hold = asked.compareTo(LONGEST_HOLD) < 0 ? asked : LONGEST_HOLD;
+        }
+
+        CompletableFuture<Reply> run() {
+            Map<String, String> values = new TreeMap<>(call.query());
+            values.keySet().retainAll(SearchParameters.FOR_COUNT);
+            values.put("scroll", KEEP_ALIVE);
+            return search.scrolling()
+                    .start(
+                            request.indexes(),
+                            new SearchParameters(values, call.caller().name()),
+                            request.firstSearch())
+                    .thenCompose(this::read)
+                    .thenCompose(this::runFrom);
+        }
+
+        private CompletableFuture<Reply> runFrom(ScrollPage first) {
+            String id = first.scrollId();
+            long total = Math.min(first.total(), request.mostDocuments());
+            follow(completedFuture(first));
+            return finished
+                    // A scroll that cannot be closed expires.
+                    .thenCompose(done -> search.scrolling()
+                            .close(call.caller().name(), List.of(id))
+                            .handle((closed, error) -> done))
+                    .thenCompose(done -> refreshes && written > 0
+                            ? search.refresh(requireNonNullElse(request.destination(), request.indexes()))
+                                    .thenApply(refreshed -> done)
+                            : Done.now())
+                    .exceptionally(this::stopFor)
+                    .thenApply(done -> Replies.json(status, Json.write(summary(total))));
+        }
+
+        private CompletableFuture<ScrollPage> read(JsonReply reply) {
+            return offload.run(reply.json().length, () -> ScrollPage.read(reply.json()));
+        }
+
+        /** Writes a page, and goes on with the next. */
+        private void follow(CompletableFuture<ScrollPage> coming) {
+            loop.detach(coming.thenCompose(page -> {
+                        batches += page.hits().isEmpty() ? 0 : 1;
+                        return write(new ArrayDeque<>(page.hits()), loop.nowNs())
+                                .thenApply(done -> page);
+                    })
+                    .handle((page, error) -> {
+                        if (error != null || page.hits().isEmpty() || isOver()) {
+                            return finished.complete(error == null ? Done.DONE : stopFor(error));
+                        }
+                        follow(patiently(() -> search.scrolling()
+                                        .next(
+                                                page.scrollId(),
+                                                KEEP_ALIVE,
+                                                new SearchParameters(
+                                                        Map.of(), call.caller().name())))
+                                .thenCompose(this::read));
+                        return false;
+                    }));
+        }
+
+        private boolean isOver() {
+            return !failures.isEmpty() || written >= request.mostDocuments();
+        }
+
+        private <T> CompletableFuture<T> patiently(Supplier<CompletableFuture<T>> attempt) {
+            long sinceNs = loop.nowNs();
+            return loop.retry(
+                    PAUSE,
+                    () -> !loop.hasElapsed(sinceNs, hold)
+                            && !call.arrival().hungUp().getAsBoolean(),
+                    () -> Done.now().thenCompose(ready -> attempt.get()));
+        }
+
+        /** Writes the hits of a page, as many at a time as fit in a request. */
+        private CompletableFuture<Done> write(Deque<ByQuery.Hit> left, long sinceNs) {
+            List<ByQuery.Hit> hits = new ArrayList<>();
+            long bytes = 0;
+            while (!left.isEmpty() && bytes < BYTES_PER_WRITE && written + hits.size() < request.mostDocuments()) {
+                hits.add(left.removeFirst());
+                bytes += hits.getLast().source().length + Limits.ID_BYTES;
+            }
+            if (hits.isEmpty()) {
+                return Done.now();
+            }
+            call.arrival().requireCaller();
+            return log(hits, bytes).thenCompose(items -> {
+                int before = left.size();
+                for (int i = 0; i < items.size(); i++) {
+                    if (wasTurnedAway(items.get(i)) && !loop.hasElapsed(sinceNs, hold)) {
+                        left.add(hits.get(i));
+                    } else {
+                        count(items.get(i));
+                    }
+                }
+                retries += left.size() > before ? 1 : 0;
+                return (left.size() > before ? loop.sleep(PAUSE) : Done.now())
+                        .thenCompose(ready -> write(left, sinceNs));
+            });
+        }
+
+        private CompletableFuture<List<Item>> log(List<ByQuery.Hit> hits, long bytes) {
+            return patiently(() -> memory.forLines(
+                    2 * hits.size(),
+                    false,
+                    () -> offload.run(
+                                    bytes,
+                                    () -> hits.stream()
+                                            .map(hit -> new Item(request.actionFor(hit), false))
+                                            .toList())
+                            .thenCompose(items -> {
+                                long deadlineNs = loop.nowNs() + hold.toNanos();
+                                return writer.write(new ActionWriter.Request(
+                                                items, null, deadlineNs, deadlineNs, bytes, call.arrival()))
+                                        .thenApply(acks -> items);
+                            })));
+        }
+
+        /** Such a write is not in the log, and never will be. */
+        private static boolean wasTurnedAway(Item item) {
+            ApiError error = item.error();
+            return error != null && (error.status() == 429 || error.status() == 503);
+        }
+
+        private void count(Item item) {
+            ApiError error = item.error();
+
+            counts.merge(item.outcome.kind(), 1L, Long::sum);
+            if (error == null) {
+                written++;
+            } else if (!request.proceeds() || item.outcome.kind() != Outcome.Kind.CONFLICT) {
+                note(error).put("index", item.index).put("id", item.id);
+            }
+        }
+
+        private Done stopFor(Throwable error) {
+            var _ = note(ApiError.of(Bugs.contain("a write by query", error)));
+            return Done.DONE;
+        }
+
+        /** A 429 or a 503 would tell the client that nothing was written. */
+        private ObjectNode note(ApiError error) {
+            status = Math.max(status, error.status() == 429 ? 500 : Math.min(500, error.status()));
+            ObjectNode failure = failures.addObject().put("status", error.status());
+            failure.putObject("cause")
+                    .put("type", error.error().type())
+                    .put("reason", error.error().reason());
+            return failure;
+        }
+
+        private ObjectNode summary(long total) {
+            ObjectNode json = Json.object()
+                    .put("took", TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs))
+                    .put("timed_out", false)
+                    .put("total", total);
+            if (request.verb() != Action.Verb.DELETE) {
+                json.put("updated", counts.getOrDefault(Outcome.Kind.UPDATED, 0L));
+            }
+            if (request.destination() != null) {
+                json.put("created", counts.getOrDefault(Outcome.Kind.CREATED, 0L));
+            }
+            json.put("deleted", counts.getOrDefault(Outcome.Kind.DELETED, 0L))
+                    .put("batches", batches)
+                    .put("version_conflicts", counts.getOrDefault(Outcome.Kind.CONFLICT, 0L))
+                    .put("noops", 0)
+                    .putObject("retries")
+                    .put("bulk", retries)
+                    .put("search", 0);
+            return json.put("throttled_millis", 0)
+                    .put("requests_per_second", -1.0)
+                    .put("throttled_until_millis", 0)
+                    .set("failures", failures);
+        }
+    }
+}
