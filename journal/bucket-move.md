@@ -14,6 +14,6 @@ The options were reasoned about, and only the chosen one was built.
 
 `BucketMove` records a label that no bucket has, so an incarnation that joins later refuses both buckets, and every earlier one is fenced. The same commit rewrites the snapshots' pointers, so that an upload under way cannot replace one.
 A node that knows of that commit puts nothing more, so the archive of the metadata never holds a closed bucket's label.
-Listings may be late, so the objects that they lack are asked for by name, as in [recovery](late-listings.md). The copy gets a new label, and the commit of that label is the move.
+Listings may be late, so the objects that they lack are asked for by name, as in [recovery](late-listings.md). That was wrongly taken to be enough: packs and windows have no names to ask for, so the copy is now [compared with the chains](bugs/loss-40.md). It gets a new label, and the commit of that label is the move.
 
 The cost is an outage of the bucket, from the fence until the nodes have restarted. All bytes pass through the command, eight objects at a time, and its rate was not measured.

@@ -53,9 +53,25 @@ public final class BucketCopy {
         });
     }
 
-    /** Whether the two are one bucket, under whatever names. */
+    /** Whether the two are one bucket, under whatever names. It fails if the endpoints of either lead to several. */
     public CompletableFuture<Boolean> isOneBucket() {
-        return withMarker(source, key -> retry(() -> target.get(key)).thenApply(Optional::isPresent));
+        return proveEndpoints(source)
+                .thenCompose(proved -> proveEndpoints(target))
+                .thenCompose(proved -> withMarker(source, key -> retry(() -> target.get(key)).thenApply(Optional::isPresent)));
+    }
+
+    /** One that does not answer is not used. */
+    private CompletableFuture<List<Done>> proveEndpoints(Bucket bucket) {
+        return withMarker(bucket, key -> Futures.all(bucket.endpoints().stream()
+                .map(endpoint -> endpoint.alone().get(key).handle((found, silence) -> {
+                    endpoint.use().accept(silence == null);
+                    if (silence == null && found.isEmpty()) {
+                        throw Failure.conflict("nothing was moved, because these endpoints do not all show the same bucket: "
+                                + bucket.endpoints().stream().map(Bucket.Endpoint::name).toList());
+                    }
+                    return Done.DONE;
+                }))
+                .toList()));
     }
 
     /**
@@ -70,7 +86,8 @@ public final class BucketCopy {
                 .thenCompose(done -> awaitListings(target));
     }
 
-    private CompletableFuture<Done> pass(Predicate<String> isStillWritten) {
+    /** The same, without waiting for listings. */
+    public CompletableFuture<Done> pass(Predicate<String> isStillWritten) {
         return retry(() -> source.listAll("", "")).thenCompose(items -> {
             List<String> keys = items.stream()
                     .map(Bucket.Item::key)
@@ -81,10 +98,11 @@ public final class BucketCopy {
         });
     }
 
-    /** Copies those of these objects that still exist. */
+    /** Copies those of these objects that still exist, and that it has not met before. */
     public CompletableFuture<List<Done>> copyAll(List<String> keys) {
-        visited.addAll(keys);
         Queue<String> left = new ArrayDeque<>(keys);
+        left.removeAll(visited);
+        visited.addAll(keys);
         List<CompletableFuture<Done>> workers =
                 Stream.generate(CompletableFuture<Done>::new).limit(AT_ONCE).toList();
         workers.forEach(finished -> drain(left, finished));

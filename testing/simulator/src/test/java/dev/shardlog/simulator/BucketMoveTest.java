@@ -4,6 +4,13 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.lang.reflect.Proxy;
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.objectlog.catalog.CopyAudit;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.metadata.move.BucketMove;
 import dev.shardlog.objectlog.catalog.BucketFreeze;
@@ -14,21 +21,29 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class BucketMoveTest {
+    private static final BucketMove.Formats FORMATS = new BucketMove.Formats(BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys);
+
     private final Scene scene = new Scene(2, OBJECTS);
     private final SimBucket old = scene.cluster.bucket();
     private final SimBucket fresh = new SimBucket(scene.world);
     private final SimCluster.Running operator = scene.cluster.attach("mover");
 
     private CompletableFuture<Done> moveTo(SimBucket target) {
+        return moveTo(target, false);
+    }
+
+    private CompletableFuture<Done> moveTo(SimBucket target, boolean acceptsLoss) {
         return new BucketMove(
                         operator.node(),
                         operator.metadata(),
                         backend -> old.view(operator.node()),
                         backend -> target.view(operator.node()),
-                        BucketFreeze::run)
+                        FORMATS, acceptsLoss)
                 .run();
     }
 
@@ -99,6 +114,94 @@ class BucketMoveTest {
         scene.world.await(moveTo(old));
         scene.call(0).await();
         assertThat(scene.verify()).isEqualTo(2);
+    }
+
+    @Test
+    void aShardDoesNotWaitForWhatASleeperHasPutInTheOldBucket() {
+        scene.call(0).await();
+        String writer = scene.owner(0);
+        List<String> apart = List.of(writer, scene.open(0).placement().holders().getFirst().name(), "app");
+        scene.cluster.names(Role.OBJECT_LOG, Role.WRITER).stream()
+                .filter(name -> !apart.contains(name))
+                .forEach(name -> scene.cluster.node(name).kill());
+        Wires.Rule slow = scene.world.wires().hold(message -> apart.contains(message.to()) && !apart.contains(message.from()));
+        scene.world.await(moveTo(fresh));
+        var _ = scene.call(0).attempt(Duration.ofSeconds(1));
+        scene.runMillis(200);
+        scene.cluster.node(writer).kill();
+        slow.lift();
+        scene.runMillis(2000);
+
+        restartOnTheNewBucket();
+        scene.cluster.reboot(writer);
+
+        assertThat(scene.call(0).await().position()).isOne();
+    }
+
+    private void packAWrite() {
+        scene.call(0).await();
+        scene.switchTo(SimCluster.BROKERS);
+        scene.runMillis(120_000);
+        assertThat(old.keys(Keys.PACKS)).isNotEmpty();
+    }
+
+    @Test
+    void aMoveDoesNotFinishWithoutThePacksThatListingsLack() {
+        packAWrite();
+        Map<String, byte[]> packs = new TreeMap<>();
+        old.keys(Keys.PACKS).forEach(key -> packs.put(key, old.objects().remove(key)));
+        assertThatThrownBy(() -> scene.world.await(moveTo(fresh))).hasMessageContaining("position 0 of shard 0");
+
+        CompletableFuture<Done> moved = moveTo(fresh);
+        scene.runMillis(2000);
+        old.objects().putAll(packs);
+        scene.world.await(moved);
+        restartOnTheNewBucket();
+
+        assertThat(scene.verify()).isOne();
+    }
+
+    @Test
+    void anOperatorCanLeaveABucketThatHasLostAPack() {
+        packAWrite();
+        old.keys(Keys.PACKS).forEach(old::lose);
+        scene.world.await(moveTo(fresh, true));
+        restartOnTheNewBucket();
+        scene.switchTo(OBJECTS);
+
+        assertThat(scene.call(0).await().position()).isOne();
+    }
+
+    @Test
+    void aSnapshotIsCopiedAlthoughNoListingShowsIt() {
+        Scene shop = new Scene(1, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 1, Duration.ofSeconds(5)), SimCluster.BROKERS);
+        SimBucket from = shop.cluster.bucket();
+        SimBucket to = new SimBucket(shop.world);
+        from.setListingLag(Duration.ofDays(1), Duration.ofDays(1));
+        shop.call(0).await();
+        shop.runMillis(10_000);
+        from.setListingLag(Duration.ZERO, Duration.ZERO);
+        SimCluster.Running mover = shop.cluster.attach("mover");
+
+        shop.world.await(new BucketMove(mover.node(), mover.metadata(), backend -> from.view(mover.node()), backend -> to.view(mover.node()), FORMATS, false).run());
+
+        assertThat(to.keys(Snapshot.PREFIX)).isNotEmpty().isEqualTo(from.keys(Snapshot.PREFIX));
+    }
+
+    @Test
+    void aBucketWithAnEndpointThatLeadsElsewhereIsNotMoved() {
+        Bucket right = old.view(operator.node());
+        List<Bucket.Endpoint> endpoints = List.of(
+                new Bucket.Endpoint("right", right, used -> {}),
+                new Bucket.Endpoint("empty", new SimBucket(scene.world).view(operator.node()), used -> {}));
+        Bucket both = (Bucket) Proxy.newProxyInstance(
+                Bucket.class.getClassLoader(),
+                new Class<?>[] {Bucket.class},
+                (self, method, arguments) -> method.getName().equals("endpoints") ? endpoints : method.invoke(right, arguments));
+        BucketMove move = new BucketMove(operator.node(), operator.metadata(), backend -> both, backend -> fresh.view(operator.node()), FORMATS, false);
+
+        assertThatThrownBy(() -> scene.world.await(move.run())).hasMessageContaining("do not all show the same bucket");
+        assertThat(scene.cluster.state().fences()).isEmpty();
     }
 
     @Test

@@ -68,6 +68,9 @@ public final class BucketScan {
     /** How far the incarnation said that its segments were stored, as asked after the fence. */
     private Map<SegmentId, Long> vouched = Map.of();
 
+    /** What a {@link CopyAudit} found after the fence. Whatever the incarnation has said since is about the old bucket. */
+    private @Nullable Watermark copied;
+
     private @Nullable CompletableFuture<?> recovery;
     private long usedAtNs;
 
@@ -193,8 +196,15 @@ public final class BucketScan {
     CompletableFuture<End> recoverEnd(SegmentId segment, List<Watermark.Span> packed) {
         return recovered()
                 .thenCompose(done -> mayHideTail(segment).isEmpty() ? Done.now() : rereading.run())
-                .thenCompose(done -> foundTail(segment, packed) < leastTail(segment) ? searching.run() : Done.now())
+                .thenCompose(done -> foundTail(segment, packed) < leastTail(segment) ? searchAgain() : Done.now())
                 .thenApply(done -> judge(segment, foundTail(segment, packed)));
+    }
+
+    private CompletableFuture<Done> searchAgain() {
+        return searching.run().thenCombine(store.get(Keys.copied(catalog.incarnation())), (done, ends) -> {
+            copied = ends.map(Watermark::decode).orElse(null);
+            return done;
+        });
     }
 
     /** The watermark bridges a gap, such as a lost window. The last block must be found, or the bucket may be an old copy. */
@@ -223,6 +233,10 @@ public final class BucketScan {
 
     /** What later objects or the metadata say that a segment has reached. */
     private long leastTail(SegmentId segment) {
+        long audited = copied == null ? 0 : copied.tail(segment, Stream.empty());
+        if (audited > 0) {
+            return audited;
+        }
         return Math.max(
                 Math.max(catalog.extents(segment).confirmed(), vouched.getOrDefault(segment, 0L)),
                 watermark.get().tail(segment, catalog.spans(segment)));

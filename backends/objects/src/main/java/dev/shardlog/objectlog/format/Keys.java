@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
  * log/packs/SHARD/STOP-START-NONCE-INCARNATION
  *                                       a pack; STOP and START are each EPOCH-NUMBER-OFFSET. Before 0.4.0 it named no incarnation
  * fences/INCARNATION                    never deleted
+ * copied/INCARNATION                    how far its open segments were stored when the bucket was moved; never deleted
  * probe                                 put by a stalled service, to learn that the store is back
  * </pre>
  */
@@ -57,6 +58,10 @@ public final class Keys {
 
     public static String fence(long incarnation) {
         return "fences/" + HEX.toHexDigits(incarnation);
+    }
+
+    public static String copied(long incarnation) {
+        return "copied/" + HEX.toHexDigits(incarnation);
     }
 
     public static String log(long incarnation) {

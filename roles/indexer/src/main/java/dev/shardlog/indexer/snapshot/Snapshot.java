@@ -1,5 +1,10 @@
 package dev.shardlog.indexer.snapshot;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
@@ -46,6 +51,17 @@ public record Snapshot(
     public static @Nullable Snapshot of(ClusterState state, Partition partition) {
         Stored stored = state.values().get(keyOf(partition));
         return stored == null ? null : Wire.decode(stored.bytes(), Snapshot.class);
+    }
+
+    /** The objects of every partition's snapshot, as far as this bucket has its manifest. It needs no listing. */
+    public static CompletableFuture<List<String>> objectKeys(ClusterState state, Bucket bucket) {
+        return Futures.all(state.values(PREFIX).values().stream()
+                        .map(stored -> Wire.decode(stored.bytes(), Snapshot.class))
+                        .filter(snapshot -> !snapshot.damaged)
+                        .map(snapshot -> bucket.get(snapshot.manifest).thenApply(found -> found.stream()
+                                .flatMap(bytes -> Stream.concat(Stream.of(snapshot.manifest), SnapshotManifest.decode(bytes).packKeys().stream()))))
+                        .toList())
+                .thenApply(keys -> keys.stream().flatMap(Function.identity()).sorted().toList());
     }
 
     /** Points the metadata at this snapshot, unless the pointer has changed since that version. */

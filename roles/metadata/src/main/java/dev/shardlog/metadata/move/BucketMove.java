@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The metadata gets labels that no bucket has, so a node that starts or joins from then on uses neither.
  *   <li>Each earlier incarnation is fenced, in the metadata and in the old bucket.
- *   <li>The objects are copied.
+ *   <li>The objects are copied, and the copy is compared with the chains.
  *   <li>The new bucket gets labels of its own, and one commit records them.
  * </ol>
  *
@@ -61,6 +61,19 @@ public final class BucketMove {
         CompletableFuture<List<String>> fence(Loop loop, Bucket folder, Registry registry, Set<Long> incarnations);
     }
 
+    /** Names the parts of these segments that a backend's new folder lacks. */
+    public interface Auditor {
+        CompletableFuture<List<String>> audit(Loop loop, Bucket folder, Registry registry, List<Registry.Linked> segments);
+    }
+
+    /** Gives the keys of the snapshots' objects. */
+    public interface SnapshotKeys {
+        CompletableFuture<List<String>> of(ClusterState state, Bucket folder);
+    }
+
+    /** The steps that need to know how objects are laid out. */
+    public record Formats(Fencer fencer, Auditor auditor, SnapshotKeys snapshotKeys) {}
+
     /**
      * A label, as the metadata had it.
      *
@@ -76,15 +89,18 @@ public final class BucketMove {
     private final Metadata metadata;
     private final Folders source;
     private final Folders target;
-    private final Fencer fencer;
+    private final Formats formats;
+    private final boolean acceptsLoss;
     private final BucketCopy copy;
 
-    public BucketMove(Loop loop, Metadata metadata, Folders source, Folders target, Fencer fencer) {
+    /** @param acceptsLoss whether to finish although part of the log cannot be found */
+    public BucketMove(Loop loop, Metadata metadata, Folders source, Folders target, Formats formats, boolean acceptsLoss) {
         this.loop = loop;
         this.metadata = metadata;
         this.source = source;
         this.target = target;
-        this.fencer = fencer;
+        this.formats = formats;
+        this.acceptsLoss = acceptsLoss;
         this.copy = new BucketCopy(loop, source.of(null), target.of(null));
     }
 
@@ -112,13 +128,57 @@ public final class BucketMove {
     private CompletableFuture<Done> move(boolean isOneBucket) {
         return retry(() -> labelsIn(source).thenCompose(this::close))
                 .thenCompose(closed -> fence(closed.labels())
-                        .thenCompose(done -> isOneBucket ? Done.now() : copy.copyListed(key -> key.startsWith(ARCHIVE)))
+                        .thenCompose(done -> isOneBucket ? Done.now() : copyAll(closed.labels()))
                         .thenCompose(done -> relabel(closed.labels(), closed.state()))
                         .exceptionally(error -> {
                             throw Failure.unknown(
                                     Failure.of(error).getMessage()
                                             + "\nThe move is unfinished, and nodes use neither bucket. Repeat it, or move to the old bucket to cancel it.");
                         }));
+    }
+
+    private CompletableFuture<Done> copyAll(List<Label> labels) {
+        return retry(() -> metadata.sync().thenCompose(state -> formats.snapshotKeys().of(state, source.of(null))))
+                .thenCompose(copy::copyAll)
+                .thenCompose(done -> copy.copyListed(BucketMove::isStillWritten))
+                .thenCompose(done -> complete(labels, ATTEMPTS));
+    }
+
+    private static boolean isStillWritten(String key) {
+        return key.startsWith(ARCHIVE);
+    }
+
+    /** Only a listing leads to a pack or a window, and any listing may lack it. */
+    private CompletableFuture<Done> complete(List<Label> labels, int attempts) {
+        return retry(() -> metadata.sync().thenCompose(state -> audit(labels))).thenCompose(lacking -> {
+            if (lacking.isEmpty() || (attempts == 0 && acceptsLoss)) {
+                return Done.now();
+            }
+            if (attempts == 0) {
+                throw Failure.unknown("the copy lacks part of " + lacking.size() + " segments, the first in " + lacking.getFirst()
+                        + ". Listings may be late; if the old bucket has lost those objects, add --accept-loss");
+            }
+            return loop.sleep(PAUSE)
+                    .thenCompose(done -> copy.pass(BucketMove::isStillWritten))
+                    .thenCompose(done -> complete(labels, attempts - 1));
+        });
+    }
+
+    private CompletableFuture<List<String>> audit(List<Label> labels) {
+        return Futures.all(labels.stream()
+                        .flatMap(label -> Stream.ofNullable(label.backend()))
+                        .map(backend -> formats.auditor().audit(loop, target.of(backend), new BackendRegistry(metadata, backend), segmentsOn(backend)))
+                        .toList())
+                .thenApply(lacking -> lacking.stream().flatMap(List::stream).toList());
+    }
+
+    /** One that ended without a write may never have been stored. */
+    private List<Registry.Linked> segmentsOn(String backend) {
+        return metadata.state().shards().stream()
+                .flatMap(shard -> Stream.concat(shard.chain().segments().stream(), shard.chain().unended().stream()))
+                .filter(segment -> segment.backend().equals(backend) && segment.endPosition().orElse(Long.MAX_VALUE) > segment.start())
+                .map(segment -> new Registry.Linked(segment.storedAs(), segment.placement(), segment.fate()))
+                .toList();
     }
 
     /** Snapshots' pointers get new versions too, so that no upload to the old bucket replaces one. */
@@ -173,7 +233,7 @@ public final class BucketMove {
                 .flatMap(shard -> registry.segments(shard).stream())
                 .flatMap(segment -> segment.placement().holders().stream())
                 .forEach(holder -> incarnations.add(holder.incarnation()));
-        return fencer.fence(loop, source.of(backend), registry, incarnations);
+        return formats.fencer().fence(loop, source.of(backend), registry, incarnations);
     }
 
     private CompletableFuture<Done> relabel(List<Label> labels, ClusterState closed) {

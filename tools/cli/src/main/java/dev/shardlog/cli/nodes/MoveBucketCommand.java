@@ -1,5 +1,7 @@
 package dev.shardlog.cli.nodes;
 
+import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.objectlog.catalog.CopyAudit;
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.S3Bucket;
 import dev.shardlog.cli.common.CliCommand;
@@ -36,12 +38,16 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets what is required.
 public final class MoveBucketCommand extends CliCommand {
     private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
+    private static final BucketMove.Formats FORMATS = new BucketMove.Formats(BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys);
 
     @Mixin
     private ClusterFolder folder = new ClusterFolder();
 
     @Option(names = "--to", required = true, paramLabel = "FILE", description = "The new bucket, as for 'up --bucket'.")
     private Path to;
+
+    @Option(names = "--accept-loss", description = "Finish although the old bucket has lost part of the log.")
+    private boolean acceptsLoss;
 
     @Parameters(
             paramLabel = "NODE_FILE",
@@ -66,7 +72,7 @@ public final class MoveBucketCommand extends CliCommand {
                 .toList();
     }
 
-    private static long move(Path file, OutsideBucket bucket, PrintWriter out)
+    private long move(Path file, OutsideBucket bucket, PrintWriter out)
             throws IOException, InterruptedException {
         NodeConfig config = NodeConfig.read(file);
         Secrets secrets = Secrets.read(file.resolveSibling(config.secrets()));
@@ -78,7 +84,7 @@ public final class MoveBucketCommand extends CliCommand {
             loop.execute(() -> {
                 MetadataClient metadata = new MetadataClient(
                         loop, network, List.copyOf(config.metadata().values()));
-                BucketMove move = new BucketMove(loop, metadata, source, target, BucketFreeze::run);
+                BucketMove move = new BucketMove(loop, metadata, source, target, FORMATS, acceptsLoss);
                 loop.every(PROGRESS_PERIOD, () -> out.printf("  %,d bytes are copied%n", move.copiedBytes()));
                 loop.when(move.run(), done -> copied.complete(move.copiedBytes()), copied::completeExceptionally);
             });

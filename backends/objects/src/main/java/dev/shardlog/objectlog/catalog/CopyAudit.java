@@ -1,0 +1,120 @@
+package dev.shardlog.objectlog.catalog;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.catalog.Watermark.Span;
+import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.objectlog.format.Table;
+import dev.shardlog.objectlog.service.BucketQueue;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the copy of a {@linkplain BucketFreeze frozen} bucket with the chains, since the listings that it was made from may lack anything.
+ *
+ * <p>It also stores how far the copy has each open segment. A fenced service may yet upload to the old bucket, and tell the metadata
+ * so before it learns of its fence. A sealer must not wait for that object.
+ */
+public final class CopyAudit {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyAudit.class);
+    private static final int CALLS_AT_ONCE = 32;
+
+    private final BucketQueue copy;
+    private final Registry registry;
+    private final Map<SegmentId, Registry.Linked> segments = new TreeMap<>();
+    private final Map<SegmentId, List<Span>> found = new TreeMap<>();
+
+    private CopyAudit(Loop loop, Bucket copy, Registry registry, List<Registry.Linked> needed) {
+        this.copy = new BucketQueue(loop, copy, CALLS_AT_ONCE);
+        this.registry = registry;
+        needed.forEach(segment -> segments.put(segment.id(), segment));
+    }
+
+    /** Names those of the segments that the copy does not hold whole. */
+    public static CompletableFuture<List<String>> run(Loop loop, Bucket copy, Registry registry, List<Registry.Linked> needed) {
+        CopyAudit audit = new CopyAudit(loop, copy, registry, needed);
+        return audit.readTables(Keys.PACKS)
+                .thenCompose(done -> audit.readTables(Keys.LOG))
+                .thenCompose(done -> registry.vouched())
+                .thenCompose(audit::judge);
+    }
+
+    private CompletableFuture<Done> readTables(String folder) {
+        return copy.listAll(folder, "").thenCompose(items -> {
+            CompletableFuture<Done> all = Done.now();
+            for (List<String> keys : items.stream()
+                    .map(Bucket.Item::key)
+                    .filter(key -> Keys.parseDirectory(key).isEmpty())
+                    .gather(Gatherers.windowFixed(CALLS_AT_ONCE))
+                    .toList()) {
+                all = all.thenCompose(before -> Futures.all(keys.stream().map(this::readTable).toList()))
+                        .thenApply(read -> Done.DONE);
+            }
+            return all;
+        });
+    }
+
+    private CompletableFuture<Done> readTable(String key) {
+        return Table.fetch(copy, key, 0).handle((table, error) -> {
+            if (error != null) {
+                LOG.warn("cannot read {}: {}", key, Failure.of(error).getMessage());
+            } else {
+                table.ifPresent(sound -> sound.runs().forEach(run -> note(key, run)));
+            }
+            return Done.DONE;
+        });
+    }
+
+    private void note(String key, Table.Run run) {
+        Registry.Linked segment = segments.get(run.segment());
+        if (segment != null && isOf(key, incarnationOf(segment))) {
+            found.computeIfAbsent(run.segment(), first -> new ArrayList<>()).add(new Span(run.segment(), run.offset(), run.next()));
+        }
+    }
+
+    private static boolean isOf(String key, long incarnation) {
+        return Keys.parseIncarnation(key).equals(OptionalLong.of(incarnation))
+                || Keys.parsePack(key).filter(pack -> pack.mayBeOf(incarnation)).isPresent();
+    }
+
+    private static long incarnationOf(Registry.Linked segment) {
+        return segment.placement().holders().getFirst().incarnation();
+    }
+
+    private CompletableFuture<List<String>> judge(Map<SegmentId, Long> vouched) {
+        List<String> lacking = new ArrayList<>();
+        Map<Long, List<Span>> open = new TreeMap<>();
+        segments.forEach((id, segment) -> {
+            long incarnation = incarnationOf(segment);
+            long copied = Watermark.prefixOf(found.getOrDefault(id, List.of()).stream());
+            long least = segment.fate() instanceof Fate.Ended ended
+                    ? ended.length()
+                    : Math.max(vouched.getOrDefault(id, 0L), Watermark.decode(registry.note(incarnation)).tail(id, Stream.empty()));
+            if (copied < least) {
+                lacking.add(registry.describe(id, copied, least));
+            } else if (copied > 0 && segment.fate() instanceof Fate.Open) {
+                open.computeIfAbsent(incarnation, first -> new ArrayList<>()).add(new Span(id, 0, copied));
+            }
+        });
+        return !lacking.isEmpty()
+                ? CompletableFuture.completedFuture(lacking)
+                : Futures.all(open.entrySet().stream()
+                        .map(ends -> copy.putInReserve(Keys.copied(ends.getKey()), new Watermark(0, 0, ends.getValue()).encode()))
+                        .toList())
+                .thenApply(stored -> lacking);
+    }
+}
