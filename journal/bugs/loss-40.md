@@ -6,8 +6,8 @@
 
 | Trigger | Result |
 |---|---|
-| Two of a store's three sites list two minutes late | `up` was green, and 100 of 100 packed writes could not be read |
-| One of two endpoints leads to an empty bucket, which the nodes had noticed and avoided | The sixth attempt copied 0 bytes, and 30 of 30 writes could not be read |
+| Two of a store's three sites list two minutes late | In one run of two, `up` was green, and 100 of 100 packed writes could not be read |
+| One of two endpoints leads to an empty bucket, which the nodes had noticed and avoided | In both of two runs, 30 of 30 writes could not be read |
 
 **Cause.** The copy ended with the first listing that showed nothing new. Only shared objects were also asked for by name. And the command used every endpoint, where nodes prove theirs.
 

@@ -57,21 +57,27 @@ public final class BucketCopy {
     public CompletableFuture<Boolean> isOneBucket() {
         return proveEndpoints(source)
                 .thenCompose(proved -> proveEndpoints(target))
-                .thenCompose(proved -> withMarker(source, key -> retry(() -> target.get(key)).thenApply(Optional::isPresent)));
+                .thenCompose(proved ->
+                        withMarker(source, key -> retry(() -> target.get(key)).thenApply(Optional::isPresent)));
     }
 
     /** One that does not answer is not used. */
     private CompletableFuture<List<Done>> proveEndpoints(Bucket bucket) {
-        return withMarker(bucket, key -> Futures.all(bucket.endpoints().stream()
-                .map(endpoint -> endpoint.alone().get(key).handle((found, silence) -> {
-                    endpoint.use().accept(silence == null);
-                    if (silence == null && found.isEmpty()) {
-                        throw Failure.conflict("nothing was moved, because these endpoints do not all show the same bucket: "
-                                + bucket.endpoints().stream().map(Bucket.Endpoint::name).toList());
-                    }
-                    return Done.DONE;
-                }))
-                .toList()));
+        return withMarker(
+                bucket,
+                key -> Futures.all(bucket.endpoints().stream()
+                        .map(endpoint -> endpoint.alone().get(key).handle((found, silence) -> {
+                            endpoint.use().accept(silence == null);
+                            if (silence == null && found.isEmpty()) {
+                                throw Failure.conflict(
+                                        "nothing was moved, because these endpoints do not all show the same bucket: "
+                                                + bucket.endpoints().stream()
+                                                        .map(Bucket.Endpoint::name)
+                                                        .toList());
+                            }
+                            return Done.DONE;
+                        }))
+                        .toList()));
     }
 
     /**

@@ -4,29 +4,32 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.lang.reflect.Proxy;
 import dev.shardlog.bucket.Bucket;
-import dev.shardlog.objectlog.format.Keys;
-import dev.shardlog.indexer.snapshot.Snapshot;
-import dev.shardlog.objectlog.catalog.CopyAudit;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.StoredTails;
+import dev.shardlog.indexer.snapshot.Snapshot;
+import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.metadata.move.BucketMove;
 import dev.shardlog.objectlog.catalog.BucketFreeze;
+import dev.shardlog.objectlog.catalog.CopyAudit;
+import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class BucketMoveTest {
-    private static final BucketMove.Formats FORMATS = new BucketMove.Formats(BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys);
+    private static final BucketMove.Formats FORMATS =
+            new BucketMove.Formats(BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys);
 
     private final Scene scene = new Scene(2, OBJECTS);
     private final SimBucket old = scene.cluster.bucket();
@@ -43,7 +46,8 @@ class BucketMoveTest {
                         operator.metadata(),
                         backend -> old.view(operator.node()),
                         backend -> target.view(operator.node()),
-                        FORMATS, acceptsLoss)
+                        FORMATS,
+                        acceptsLoss)
                 .run();
     }
 
@@ -120,17 +124,23 @@ class BucketMoveTest {
     void aShardDoesNotWaitForWhatASleeperHasPutInTheOldBucket() {
         scene.call(0).await();
         String writer = scene.owner(0);
-        List<String> apart = List.of(writer, scene.open(0).placement().holders().getFirst().name(), "app");
+        List<String> apart =
+                List.of(writer, scene.open(0).placement().holders().getFirst().name(), "app");
         scene.cluster.names(Role.OBJECT_LOG, Role.WRITER).stream()
                 .filter(name -> !apart.contains(name))
                 .forEach(name -> scene.cluster.node(name).kill());
-        Wires.Rule slow = scene.world.wires().hold(message -> apart.contains(message.to()) && !apart.contains(message.from()));
+        Wires.Rule slow =
+                scene.world.wires().hold(message -> apart.contains(message.to()) && !apart.contains(message.from()));
         scene.world.await(moveTo(fresh));
-        var _ = scene.call(0).attempt(Duration.ofSeconds(1));
+        Map<SegmentId, Long> before =
+                StoredTails.recordedIn(scene.world.await(operator.metadata().sync()));
+        old.hold(call -> call.key().startsWith("fences/"));
+        var _ = scene.call(0).sendTo(writer);
         scene.runMillis(200);
         scene.cluster.node(writer).kill();
         slow.lift();
         scene.runMillis(2000);
+        assertThat(StoredTails.recordedIn(scene.cluster.state())).isNotEqualTo(before);
 
         restartOnTheNewBucket();
         scene.cluster.reboot(writer);
@@ -183,7 +193,14 @@ class BucketMoveTest {
         from.setListingLag(Duration.ZERO, Duration.ZERO);
         SimCluster.Running mover = shop.cluster.attach("mover");
 
-        shop.world.await(new BucketMove(mover.node(), mover.metadata(), backend -> from.view(mover.node()), backend -> to.view(mover.node()), FORMATS, false).run());
+        shop.world.await(new BucketMove(
+                        mover.node(),
+                        mover.metadata(),
+                        backend -> from.view(mover.node()),
+                        backend -> to.view(mover.node()),
+                        FORMATS,
+                        false)
+                .run());
 
         assertThat(to.keys(Snapshot.PREFIX)).isNotEmpty().isEqualTo(from.keys(Snapshot.PREFIX));
     }
@@ -197,8 +214,15 @@ class BucketMoveTest {
         Bucket both = (Bucket) Proxy.newProxyInstance(
                 Bucket.class.getClassLoader(),
                 new Class<?>[] {Bucket.class},
-                (self, method, arguments) -> method.getName().equals("endpoints") ? endpoints : method.invoke(right, arguments));
-        BucketMove move = new BucketMove(operator.node(), operator.metadata(), backend -> both, backend -> fresh.view(operator.node()), FORMATS, false);
+                (self, method, arguments) ->
+                        method.getName().equals("endpoints") ? endpoints : method.invoke(right, arguments));
+        BucketMove move = new BucketMove(
+                operator.node(),
+                operator.metadata(),
+                backend -> both,
+                backend -> fresh.view(operator.node()),
+                FORMATS,
+                false);
 
         assertThatThrownBy(() -> scene.world.await(move.run())).hasMessageContaining("do not all show the same bucket");
         assertThat(scene.cluster.state().fences()).isEmpty();

@@ -45,7 +45,8 @@ public final class CopyAudit {
     }
 
     /** Names those of the segments that the copy does not hold whole. */
-    public static CompletableFuture<List<String>> run(Loop loop, Bucket copy, Registry registry, List<Registry.Linked> needed) {
+    public static CompletableFuture<List<String>> run(
+            Loop loop, Bucket copy, Registry registry, List<Registry.Linked> needed) {
         CopyAudit audit = new CopyAudit(loop, copy, registry, needed);
         return audit.readTables(Keys.PACKS)
                 .thenCompose(done -> audit.readTables(Keys.LOG))
@@ -61,7 +62,8 @@ public final class CopyAudit {
                     .filter(key -> Keys.parseDirectory(key).isEmpty())
                     .gather(Gatherers.windowFixed(CALLS_AT_ONCE))
                     .toList()) {
-                all = all.thenCompose(before -> Futures.all(keys.stream().map(this::readTable).toList()))
+                all = all.thenCompose(before ->
+                                Futures.all(keys.stream().map(this::readTable).toList()))
                         .thenApply(read -> Done.DONE);
             }
             return all;
@@ -82,7 +84,8 @@ public final class CopyAudit {
     private void note(String key, Table.Run run) {
         Registry.Linked segment = segments.get(run.segment());
         if (segment != null && isOf(key, incarnationOf(segment))) {
-            found.computeIfAbsent(run.segment(), first -> new ArrayList<>()).add(new Span(run.segment(), run.offset(), run.next()));
+            found.computeIfAbsent(run.segment(), first -> new ArrayList<>())
+                    .add(new Span(run.segment(), run.offset(), run.next()));
         }
     }
 
@@ -103,7 +106,9 @@ public final class CopyAudit {
             long copied = Watermark.prefixOf(found.getOrDefault(id, List.of()).stream());
             long least = segment.fate() instanceof Fate.Ended ended
                     ? ended.length()
-                    : Math.max(vouched.getOrDefault(id, 0L), Watermark.decode(registry.note(incarnation)).tail(id, Stream.empty()));
+                    : Math.max(
+                            vouched.getOrDefault(id, 0L),
+                            Watermark.decode(registry.note(incarnation)).tail(id, Stream.empty()));
             if (copied < least) {
                 lacking.add(registry.describe(id, copied, least));
             } else if (copied > 0 && segment.fate() instanceof Fate.Open) {
@@ -113,8 +118,9 @@ public final class CopyAudit {
         return !lacking.isEmpty()
                 ? CompletableFuture.completedFuture(lacking)
                 : Futures.all(open.entrySet().stream()
-                        .map(ends -> copy.putInReserve(Keys.copied(ends.getKey()), new Watermark(0, 0, ends.getValue()).encode()))
-                        .toList())
-                .thenApply(stored -> lacking);
+                                .map(ends -> copy.putInReserve(
+                                        Keys.copied(ends.getKey()), new Watermark(0, 0, ends.getValue()).encode()))
+                                .toList())
+                        .thenApply(stored -> lacking);
     }
 }

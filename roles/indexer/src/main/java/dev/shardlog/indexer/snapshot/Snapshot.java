@@ -1,9 +1,5 @@
 package dev.shardlog.indexer.snapshot;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -12,9 +8,13 @@ import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,10 +58,14 @@ public record Snapshot(
         return Futures.all(state.values(PREFIX).values().stream()
                         .map(stored -> Wire.decode(stored.bytes(), Snapshot.class))
                         .filter(snapshot -> !snapshot.damaged)
-                        .map(snapshot -> bucket.get(snapshot.manifest).thenApply(found -> found.stream()
-                                .flatMap(bytes -> Stream.concat(Stream.of(snapshot.manifest), SnapshotManifest.decode(bytes).packKeys().stream()))))
+                        .map(snapshot -> bucket.get(snapshot.manifest)
+                                .thenApply(found -> found.stream()
+                                        .flatMap(bytes -> Stream.concat(
+                                                Stream.of(snapshot.manifest),
+                                                SnapshotManifest.decode(bytes).packKeys().stream()))))
                         .toList())
-                .thenApply(keys -> keys.stream().flatMap(Function.identity()).sorted().toList());
+                .thenApply(keys ->
+                        keys.stream().flatMap(Function.identity()).sorted().toList());
     }
 
     /** Points the metadata at this snapshot, unless the pointer has changed since that version. */

@@ -63,7 +63,8 @@ public final class BucketMove {
 
     /** Names the parts of these segments that a backend's new folder lacks. */
     public interface Auditor {
-        CompletableFuture<List<String>> audit(Loop loop, Bucket folder, Registry registry, List<Registry.Linked> segments);
+        CompletableFuture<List<String>> audit(
+                Loop loop, Bucket folder, Registry registry, List<Registry.Linked> segments);
     }
 
     /** Gives the keys of the snapshots' objects. */
@@ -94,7 +95,8 @@ public final class BucketMove {
     private final BucketCopy copy;
 
     /** @param acceptsLoss whether to finish although part of the log cannot be found */
-    public BucketMove(Loop loop, Metadata metadata, Folders source, Folders target, Formats formats, boolean acceptsLoss) {
+    public BucketMove(
+            Loop loop, Metadata metadata, Folders source, Folders target, Formats formats, boolean acceptsLoss) {
         this.loop = loop;
         this.metadata = metadata;
         this.source = source;
@@ -138,7 +140,8 @@ public final class BucketMove {
     }
 
     private CompletableFuture<Done> copyAll(List<Label> labels) {
-        return retry(() -> metadata.sync().thenCompose(state -> formats.snapshotKeys().of(state, source.of(null))))
+        return retry(() -> metadata.sync()
+                        .thenCompose(state -> formats.snapshotKeys().of(state, source.of(null))))
                 .thenCompose(copy::copyAll)
                 .thenCompose(done -> copy.copyListed(BucketMove::isStillWritten))
                 .thenCompose(done -> complete(labels, ATTEMPTS));
@@ -155,8 +158,9 @@ public final class BucketMove {
                 return Done.now();
             }
             if (attempts == 0) {
-                throw Failure.unknown("the copy lacks part of " + lacking.size() + " segments, the first in " + lacking.getFirst()
-                        + ". Listings may be late; if the old bucket has lost those objects, add --accept-loss");
+                throw Failure.unknown(
+                        "the copy lacks part of " + lacking.size() + " segments, the first in " + lacking.getFirst()
+                                + ". Listings may be late; if the old bucket has lost those objects, add --accept-loss");
             }
             return loop.sleep(PAUSE)
                     .thenCompose(done -> copy.pass(BucketMove::isStillWritten))
@@ -167,7 +171,12 @@ public final class BucketMove {
     private CompletableFuture<List<String>> audit(List<Label> labels) {
         return Futures.all(labels.stream()
                         .flatMap(label -> Stream.ofNullable(label.backend()))
-                        .map(backend -> formats.auditor().audit(loop, target.of(backend), new BackendRegistry(metadata, backend), segmentsOn(backend)))
+                        .map(backend -> formats.auditor()
+                                .audit(
+                                        loop,
+                                        target.of(backend),
+                                        new BackendRegistry(metadata, backend),
+                                        segmentsOn(backend)))
                         .toList())
                 .thenApply(lacking -> lacking.stream().flatMap(List::stream).toList());
     }
@@ -176,7 +185,8 @@ public final class BucketMove {
     private List<Registry.Linked> segmentsOn(String backend) {
         return metadata.state().shards().stream()
                 .flatMap(shard -> Stream.concat(shard.chain().segments().stream(), shard.chain().unended().stream()))
-                .filter(segment -> segment.backend().equals(backend) && segment.endPosition().orElse(Long.MAX_VALUE) > segment.start())
+                .filter(segment -> segment.backend().equals(backend)
+                        && segment.endPosition().orElse(Long.MAX_VALUE) > segment.start())
                 .map(segment -> new Registry.Linked(segment.storedAs(), segment.placement(), segment.fate()))
                 .toList();
     }

@@ -1,7 +1,5 @@
 package dev.shardlog.cli.nodes;
 
-import dev.shardlog.indexer.snapshot.Snapshot;
-import dev.shardlog.objectlog.catalog.CopyAudit;
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.S3Bucket;
 import dev.shardlog.cli.common.CliCommand;
@@ -9,6 +7,7 @@ import dev.shardlog.cli.common.ClusterFolder;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
+import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.metadata.move.BucketMove;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.BucketFiles;
@@ -17,6 +16,7 @@ import dev.shardlog.node.config.OutsideBucket;
 import dev.shardlog.node.config.Secrets;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.objectlog.catalog.BucketFreeze;
+import dev.shardlog.objectlog.catalog.CopyAudit;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.io.IOException;
@@ -38,7 +38,8 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets what is required.
 public final class MoveBucketCommand extends CliCommand {
     private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
-    private static final BucketMove.Formats FORMATS = new BucketMove.Formats(BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys);
+    private static final BucketMove.Formats FORMATS =
+            new BucketMove.Formats(BucketFreeze::run, CopyAudit::run, Snapshot::objectKeys);
 
     @Mixin
     private ClusterFolder folder = new ClusterFolder();
@@ -72,8 +73,7 @@ public final class MoveBucketCommand extends CliCommand {
                 .toList();
     }
 
-    private long move(Path file, OutsideBucket bucket, PrintWriter out)
-            throws IOException, InterruptedException {
+    private long move(Path file, OutsideBucket bucket, PrintWriter out) throws IOException, InterruptedException {
         NodeConfig config = NodeConfig.read(file);
         Secrets secrets = Secrets.read(file.resolveSibling(config.secrets()));
         CompletableFuture<Long> copied = new CompletableFuture<>();
