@@ -204,7 +204,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         Reply refusal = handler.screen(request);
         if (refusal == null) {
             passedScreen = true;
-            refusal = refusalFor(HttpUtil.getContentLength(request, 0L));
+            refusal = refusalFor(request, HttpUtil.getContentLength(request, 0L));
         }
         boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
         if (refusal != null) {
@@ -224,12 +224,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         int length = bodyLength + bytes.readableBytes();
         if (length > body.length) {
             share.release();
-            Reply refusal = refusalFor(length);
+            Reply refusal = refusalFor(request, length);
             if (refusal != null) {
                 reply(channel, request, refusal, true);
                 return;
             }
-            long expected = HttpUtil.getContentLength(request, (long) limits.bodyBytes());
+            long expected = HttpUtil.getContentLength(request, (long) limitFor(request, length));
             body = Arrays.copyOf(body, (int) Math.max(length, Math.min(expected, 4L * length)));
             share = requests.hold(body.length)
                     .awaitingClient(GRACE, () -> reply(channel, request, handler.refusal(429, FULL), true));
@@ -241,9 +241,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private @Nullable Reply refusalFor(long bodyBytes) {
-        if (bodyBytes > limits.bodyBytes()) {
-            return handler.refusal(413, "the request's body is larger than " + limits.bodyBytes() + " bytes");
+    private int limitFor(HttpRequest request, long bodyBytes) {
+        return bodyBytes <= limits.bodyBytes() ? limits.bodyBytes() : handler.largestBody(request.uri(), limits.bodyBytes());
+    }
+
+    private @Nullable Reply refusalFor(HttpRequest request, long bodyBytes) {
+        int limit = limitFor(request, bodyBytes);
+        if (bodyBytes > limit) {
+            return handler.refusal(413, "the request's body is larger than " + limit + " bytes");
         }
         return requests.makeRoom(bodyBytes) ? null : handler.refusal(429, FULL);
     }

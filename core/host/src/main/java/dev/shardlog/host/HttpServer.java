@@ -62,6 +62,11 @@ public final class HttpServer implements AutoCloseable {
             return false;
         }
 
+        /** Asked only of a body that is past the usual limit. */
+        default int largestBody(String uri, int usualBytes) {
+            return usualBytes;
+        }
+
         /** Whether the call changes nothing, so that its answer may be dropped for a 429. */
         default boolean onlyReads(Call call) {
             return call.method().equals("GET") || call.method().equals("HEAD");

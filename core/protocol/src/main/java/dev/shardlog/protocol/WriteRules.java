@@ -22,10 +22,10 @@ public final class WriteRules {
     private WriteRules() {}
 
     /** For a parser that has read this many writes of a request, and finds another. */
-    public static void checkRoomForMore(int writes) {
-        if (writes == Limits.REQUEST_WRITES) {
+    public static void checkRoomForMore(int writes, int limit) {
+        if (writes == limit) {
             throw new Failure(
-                    Failure.Kind.TOO_LARGE, "a request has over " + Limits.REQUEST_WRITES + " writes, the limit");
+                    Failure.Kind.TOO_LARGE, "a request has over " + limit + " writes, the limit");
         }
     }
 

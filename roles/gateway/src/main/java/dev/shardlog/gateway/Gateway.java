@@ -1,5 +1,6 @@
 package dev.shardlog.gateway;
 
+import dev.shardlog.gateway.http.BulkLimits;
 import static dev.shardlog.gateway.http.Permission.ANY_TOKEN;
 import static dev.shardlog.gateway.http.Permission.MONITOR;
 import static dev.shardlog.gateway.http.Permission.OPERATE;
@@ -295,6 +296,11 @@ public final class Gateway implements HttpServer.Handler {
     @Override
     public boolean mayWaitLong(HttpServer.Call request) {
         return permissionFor(request) == READ;
+    }
+
+    @Override
+    public int largestBody(String uri, int usualBytes) {
+        return BulkLimits.largestBody(uri, usualBytes);
     }
 
     @Override

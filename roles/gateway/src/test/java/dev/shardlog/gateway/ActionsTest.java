@@ -1,5 +1,7 @@
 package dev.shardlog.gateway;
 
+import tools.jackson.databind.JsonNode;
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 /** The document API up to the log. What applying does is tested with real indexers. */
 @Tag("slow")
 class ActionsTest {
+    private static final String LARGE_ACTION = "{'index':{'_id':'a'}}\n{'text':'" + "x".repeat(40_000) + "'}\n";
     private static final String BULK = "{'index':{'_id':'a'}}\n{}\n{'index':{'_id':'b'}}\n{\n";
 
     @AutoClose
@@ -191,16 +194,53 @@ class ActionsTest {
 
     @Test
     void bulksOfManySmallActionsTakeTurnsAtTheMemory() {
-        assertTakeTurns(1, "{\"index\":{\"_id\":\"a\"}}\n{}\n".repeat(2000));
+        assertTakeTurns(1, "{\"index\":{\"_id\":\"a\"}}\n{}\n".repeat(2000), late -> assertThat(late.json().path("items").valueStream())
+                .hasSize(2000)
+                .allMatch(item -> item.at("/index/status").intValue() == 429));
+    }
+
+    @Test
+    void aBulkOfFiveMegabytesOfDeletesIsTaken() {
+        assertLoggedInTwoParts("{'delete':{'_index':'things','_id':'1'}}\n", 125_000);
+    }
+
+    @Test
+    void aBulkOfFiveHundredLargeDocumentsIsTaken() {
+        assertLoggedInTwoParts(LARGE_ACTION, 500);
+    }
+
+    private void assertLoggedInTwoParts(String action, int count) {
+        served.change(cluster -> cluster.tellsOutcomes = true);
+        served.send("PUT", "/things", "{}");
+
+        Served.Answer answer = served.send("POST", "/things/_bulk?timeout=60s", action.repeat(count));
+
+        assertThat(answer.json().path("items").size()).isEqualTo(count);
+        assertThat(served.<List<String>>look(cluster -> cluster.numbersSent)).hasSize(2);
+    }
+
+    @Test
+    void theRestOfALargeBulkIsNotSentAfterAPartThatMayStillLand() {
+        served.change(cluster -> {
+            cluster.appendFailure = Failure.retryable("no answer");
+            cluster.appendsMayLand = true;
+        });
+
+        JsonNode answer = served.send("POST", "/things/_bulk?timeout=60s", LARGE_ACTION.repeat(500)).json();
+
+        assertThat(answer.at("/items/0/index/status").intValue()).isEqualTo(500);
+        assertThat(answer.at("/items/499/index/status").intValue()).isEqualTo(429);
+        assertThat(served.<List<String>>look(cluster -> cluster.numbersSent)).hasSize(1);
     }
 
     @Test
     void soDoUpdatesThatReturnTheirSource() {
-        assertTakeTurns(2, "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{},\"_source\":true}\n");
+        assertTakeTurns(2, "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{},\"_source\":true}\n", late -> late.isRefusal(429, "fill the memory"));
     }
 
-    private static void assertTakeTurns(int fitting, String bulk) {
+    private static void assertTakeTurns(int fitting, String bulk, Consumer<Served.Answer> assertRefused) {
         try (Served small = new Served(2, Gateway.LIMITS, new SearchMemory(1 << 20))) {
+            small.change(cluster -> cluster.tellsOutcomes = true);
             small.change(cluster -> cluster.holdAppends = true);
             List<CompletableFuture<Served.Answer>> open = Stream.generate(() -> small.start(
                             "POST", "/things/_bulk", bulk.getBytes(UTF_8), "Authorization", "Bearer " + Served.TOKEN))
@@ -211,10 +251,14 @@ class ActionsTest {
             }
             small.change(cluster -> cluster.holdAppends = false);
 
-            small.send("POST", "/things/_bulk?timeout=100ms", bulk).isRefusal(429, "fill the memory");
+            CompletableFuture<Served.Answer> patient = small.start(
+                    "POST", "/things/_bulk?timeout=60s", bulk.getBytes(UTF_8), "Authorization", "Bearer " + Served.TOKEN);
+            assertRefused.accept(small.send("POST", "/things/_bulk?timeout=100ms", bulk));
+            assertThat(patient).isNotDone();
 
             small.change(cluster -> cluster.heldAppends.forEach(Runnable::run));
             assertThat(open).allMatch(answer -> answer.join().status() == 200);
+            assertThat(patient.join().text()).contains("items").doesNotContain("fill the memory");
             assertThat(small.send("POST", "/things/_bulk", bulk).status()).isEqualTo(200);
         }
     }

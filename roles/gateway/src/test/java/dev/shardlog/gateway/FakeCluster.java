@@ -1,5 +1,7 @@
 package dev.shardlog.gateway;
 
+import dev.shardlog.documents.writes.Outcome;
+import java.util.Collections;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.Appended;
@@ -80,6 +82,10 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     ClusterState state = ClusterState.UNCREATED;
     boolean metadataDown;
     boolean holdAppends;
+
+    /** Whether indexers tell at once that each write met a conflict. Otherwise they are silent. */
+    boolean tellsOutcomes;
+
     long trialMicros = 1500;
     Failure appendFailure;
     boolean appendsMayLand = true;
@@ -370,10 +376,15 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
         });
     }
 
-    /** The search client's network, on which indexers answer only what {@link #gets} does. */
+    /** The search client's network, on which indexers answer only by {@link #gets} and {@link #tellsOutcomes}. */
     @Override
     @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout, Consumer<R> earlyParts) {
+        if (tellsOutcomes && request instanceof IndexerMessages.GetOutcomes asked) {
+            int count = asked.partitions().stream().mapToInt(places -> places.shards().length).sum();
+            return (CompletableFuture<R>) completedFuture(new IndexerMessages.Outcomes(
+                    Outcome.encode(Collections.nCopies(count, Outcome.refused(Outcome.Kind.CONFLICT, "outdated")))));
+        }
         if (gets != null && request instanceof IndexerMessages.GetDocument get) {
             return (CompletableFuture<R>) gets.apply(get);
         }

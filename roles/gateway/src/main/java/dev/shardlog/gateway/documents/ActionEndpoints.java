@@ -1,5 +1,10 @@
 package dev.shardlog.gateway.documents;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
+import java.util.function.Function;
+import dev.shardlog.gateway.http.BulkLimits;
 import static dev.shardlog.gateway.http.Permission.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -45,6 +50,12 @@ public final class ActionEndpoints {
     private static final int ITEM_BYTES = 200;
 
     private static final int LEAST_ACK_BYTES = 25;
+
+    /** After a longer wait for its turn, a bulk whose caller has gone is dropped. */
+    private static final Duration BRIEF_WAIT = Duration.ofSeconds(1);
+
+    /** The parts of an {@link ActionWriter.Request} that are known before its body is parsed. */
+    private record Terms(@Nullable IdempotencyKey key, long deadlineNs, long answerByNs) {}
 
     private final WriteMemory memory;
     private final Loop loop;
@@ -111,7 +122,7 @@ public final class ActionEndpoints {
                     : Failure.invalid("request body is required").as("parse_exception");
         }
         return write(
-                call,
+                call, termsOf(call),
                 () -> {
                     StrictJson.checkUtf8(body);
                     return List.of(Action.of(verb, call.variable("index"), call.optional("id"), call.query(), body));
@@ -121,21 +132,36 @@ public final class ActionEndpoints {
 
     private CompletableFuture<Reply> bulk(ApiCall call) {
         long startNs = loop.nowNs();
+        Terms terms = termsOf(call);
+        // A key stands for one request to the log.
+        int mostActions = terms.key() == null ? BulkLimits.ACTIONS : Limits.REQUEST_WRITES;
+        String index = call.optional("index");
+        LongSupplier tookMillis = () -> TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
         return withRoomFor(
                 () -> BulkBody.lines(call.body()),
                 call,
-                () -> write(
-                        call,
-                        () -> BulkBody.parse(call.body(), call.optional("index")),
-                        (items, context) -> DocumentJson.bulk(
-                                items, context, TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs))));
+                terms,
+                () -> {
+                    if (loop.hasElapsed(startNs, BRIEF_WAIT)) {
+                        call.arrival().requireCaller();
+                    }
+                    return write(
+                            call,
+                            terms,
+                            () -> BulkBody.parse(call.body(), index, mostActions),
+                            (items, context) -> DocumentJson.bulk(items, context, tookMillis.getAsLong()));
+                },
+                // The JavaScript helper resends the items that get a 429, but gives up at a 429 for the whole.
+                refusal -> terms.key() != null
+                        ? failedFuture(refusal)
+                        : offload.run(() -> DocumentJson.refusedBulk(
+                                taker -> BulkBody.forEach(call.body(), index, mostActions, taker), refusal, tookMillis.getAsLong())));
     }
 
     private CompletableFuture<Reply> withRoomFor(
-            IntSupplier lines, ApiCall call, Supplier<CompletableFuture<Reply>> answer) {
-        boolean keyed = call.header(IdempotencyKey.HEADER) != null;
+            IntSupplier lines, ApiCall call, Terms terms, Supplier<CompletableFuture<Reply>> answer, Function<Failure, CompletableFuture<Reply>> refused) {
         return offload.run(call.body().length / 16, lines::getAsInt)
-                .thenCompose(count -> memory.forLines(count, keyed, answer));
+                .thenCompose(count -> memory.forLines(count, terms.key() != null, terms.deadlineNs(), answer, refused));
     }
 
     /** An update that returns its document is a read as well. */
@@ -148,7 +174,7 @@ public final class ActionEndpoints {
 
     /** Tells a producer, which hears only that its writes are durable, which of them were not applied. */
     private CompletableFuture<Reply> rejections(ApiCall call) {
-        return withRoomFor(() -> call.body().length / LEAST_ACK_BYTES, call, () -> findRejections(call));
+        return withRoomFor(() -> call.body().length / LEAST_ACK_BYTES, call, termsOf(call), () -> findRejections(call), CompletableFuture::failedFuture);
     }
 
     private CompletableFuture<Reply> findRejections(ApiCall call) {
@@ -185,12 +211,7 @@ public final class ActionEndpoints {
                 .toList();
     }
 
-    private CompletableFuture<Reply> write(
-            ApiCall call, Supplier<List<Action>> parse, BiFunction<List<Item>, DocumentJson.Context, Reply> render) {
-        String refresh = call.query().getOrDefault("refresh", "false");
-        if (!List.of("", "true", "false", "wait_for").contains(refresh)) {
-            throw Failure.invalid("'refresh' must be true, false or wait_for, not '" + refresh + "'");
-        }
+    private Terms termsOf(ApiCall call) {
         IdempotencyKey key = IdempotencyKey.of(call.header(IdempotencyKey.HEADER));
         long usualNs = key == null ? call.arrivedNs() + UNKEYED_TIMEOUT.toNanos() : deadlines.after(call.arrivedNs());
         // The arrival is a cautious estimate, which could use up all of a caller's own short timeout.
@@ -199,14 +220,23 @@ public final class ActionEndpoints {
                 : usualNs;
         long answerByNs =
                 key == null ? deadlineNs + Math.max(0, usualNs - deadlineNs) : deadlineNs + LONGEST_TIMEOUT.toNanos();
+        return new Terms(key, deadlineNs, answerByNs);
+    }
+
+    private CompletableFuture<Reply> write(
+            ApiCall call, Terms terms, Supplier<List<Action>> parse, BiFunction<List<Item>, DocumentJson.Context, Reply> render) {
+        String refresh = call.query().getOrDefault("refresh", "false");
+        if (!List.of("", "true", "false", "wait_for").contains(refresh)) {
+            throw Failure.invalid("'refresh' must be true, false or wait_for, not '" + refresh + "'");
+        }
         return offload.run(
                         call.body().length,
                         () -> parse.get().stream()
                                 .map(action -> allowed(action, call.caller()))
-                                .map(action -> new Item(action, key != null))
+                                .map(action -> new Item(action, terms.key() != null))
                                 .toList())
                 .thenApply(items -> new ActionWriter.Request(
-                        items, key, deadlineNs, answerByNs, call.body().length, call.arrival()))
+                        items, terms.key(), terms.deadlineNs(), terms.answerByNs(), call.body().length, call.arrival()))
                 .thenCompose(request -> memory.forSources(
                         request,
                         () -> writer.write(request)

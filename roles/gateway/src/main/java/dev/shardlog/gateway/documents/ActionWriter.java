@@ -45,6 +45,7 @@ final class ActionWriter {
     private static final Duration SHORTEST_HOLD = Duration.ofMillis(50);
 
     private static final Duration SHORTEST_ANSWER = Duration.ofMillis(200);
+    private static final Duration LEAST_TIME_FOR_PART = Duration.ofSeconds(1);
     private static final int ID_BYTES = 15;
 
     /**
@@ -58,7 +59,11 @@ final class ActionWriter {
             long deadlineNs,
             long answerByNs,
             long bytes,
-            Arrival arrival) {}
+            Arrival arrival) {
+        Request with(List<Item> some) {
+            return new Request(some, key, deadlineNs, answerByNs, bytes, arrival);
+        }
+    }
 
     private final Loop loop;
     private final ClusterCalls cluster;
@@ -125,7 +130,7 @@ final class ActionWriter {
         }
         List<Item> deletes = idleDeletes(request.items());
         return refuseWithoutIndex(state, deletes, request)
-                .thenCompose(ready -> logOwn(request))
+                .thenCompose(ready -> BulkParts.logInTurn(request.items(), () -> request.deadlineNs() - loop.nowNs() > LEAST_TIME_FOR_PART.toNanos(), part -> logOwn(request.with(part))))
                 .thenCompose(logged -> findOutcomes(request))
                 .thenCompose(acks -> explainAbsence(deletes).thenApply(done -> acks));
     }

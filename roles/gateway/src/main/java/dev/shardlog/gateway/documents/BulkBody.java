@@ -1,5 +1,7 @@
 package dev.shardlog.gateway.documents;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.Consumer;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
@@ -15,6 +17,7 @@ import tools.jackson.core.JsonToken;
 /** The body of {@code _bulk}: for each write a line that names it, and then a line with its document unless it is a delete. */
 final class BulkBody {
     private static final List<Action.Verb> VERBS = List.of(Action.Verb.values());
+    private static final byte[] DELETE = "{\"delete\"".getBytes(UTF_8);
     private static final List<String> OPTIONS =
             List.of("version", "version_type", "if_seq_no", "if_primary_term", "retry_on_conflict", "op_type");
 
@@ -38,37 +41,47 @@ final class BulkBody {
     }
 
     /** @param name the index or alias of the writes that name none */
-    static List<Action> parse(byte[] body, @Nullable String name) {
+    static List<Action> parse(byte[] body, @Nullable String name, int mostActions) {
+        List<Action> actions = new ArrayList<>();
+        forEach(body, name, mostActions, actions::add);
+        return actions;
+    }
+
+    /** Like {@link #parse}, but it keeps no action. */
+    static void forEach(byte[] body, @Nullable String name, int mostActions, Consumer<Action> taker) {
         if (body.length == 0) {
             throw Failure.invalid("request body is required").as("parse_exception");
         }
         if (body[body.length - 1] != '\n') {
             throw Failure.invalid("The bulk request must be terminated by a newline [\\n]");
         }
-        List<Action> actions = new ArrayList<>();
+        int actions = 0;
         BulkBody lines = new BulkBody(body);
         while (lines.next()) {
             if (lines.isBlank()) {
                 continue;
             }
-            WriteRules.checkRoomForMore(actions.size());
+            WriteRules.checkRoomForMore(actions++, mostActions);
             try {
-                actions.add(lines.action(name));
+                taker.accept(lines.action(name));
             } catch (Failure refused) {
                 throw new Failure(refused.kind(), "line " + lines.line + ": " + refused.getMessage())
                         .as(refused.label());
             }
         }
-        if (actions.isEmpty()) {
+        if (actions == 0) {
             throw Action.invalid("no requests added");
         }
-        return actions;
     }
 
+    /** A delete in its usual spelling counts twice, since it takes as much memory as an action of two lines. */
     static int lines(byte[] body) {
         int lines = 0;
-        for (byte each : body) {
-            lines += each == '\n' ? 1 : 0;
+        for (int at = 0; at < body.length; at++) {
+            if (body[at] == '\n') {
+                int end = Math.min(body.length, at + 1 + DELETE.length);
+                lines += Arrays.equals(body, at + 1, end, DELETE, 0, DELETE.length) ? 2 : 1;
+            }
         }
         return lines;
     }

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.documents;
 
+import dev.shardlog.runtime.Failure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ApiError;
@@ -58,14 +59,33 @@ final class DocumentJson {
                     result(item, context, out);
                     out.writeNumberProperty("status", status(item));
                 } else {
-                    out.writeStringProperty("_index", item.index).writeStringProperty("_id", item.id);
-                    out.writeNumberProperty("status", error.status());
-                    out.writePOJOProperty("error", error.error().rootCause().getFirst());
+                    putError(item.index, item.id, error, out);
                 }
                 out.writeEndObject().writeEndObject();
             }
             out.writeEndArray();
         });
+    }
+
+    /** For a bulk that there is no room to hold: {@code actions} gives them one at a time. */
+    static Reply refusedBulk(Consumer<Consumer<Action>> actions, Failure refusal, long tookMillis) {
+        ApiError error = ApiError.of(refusal);
+        return reply(200, ITEM_BYTES, out -> {
+            out.writeNumberProperty("took", tookMillis).writeBooleanProperty("errors", true);
+            out.writeArrayPropertyStart("items");
+            actions.accept(action -> {
+                out.writeStartObject().writeObjectPropertyStart(action.verb().label);
+                putError(action.name(), action.id(), error, out);
+                out.writeEndObject().writeEndObject();
+            });
+            out.writeEndArray();
+        });
+    }
+
+    private static void putError(String index, @Nullable String id, ApiError error, JsonGenerator out) {
+        out.writeStringProperty("_index", index).writeStringProperty("_id", id);
+        out.writeNumberProperty("status", error.status());
+        out.writePOJOProperty("error", error.error().rootCause().getFirst());
     }
 
     private static int status(Item item) {

@@ -1,5 +1,7 @@
 package dev.shardlog.gateway.documents;
 
+import java.util.function.Function;
+import dev.shardlog.gateway.http.BulkLimits;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.runtime.Done;
@@ -14,6 +16,9 @@ import java.util.function.Supplier;
 final class WriteMemory {
     /** From its parsing to its answer, an action takes about a kilobyte beside its document, and most have two lines. */
     private static final int HEAP_PER_LINE = 640;
+
+    /** So few take no more than their connection, and must not queue behind a feed. */
+    private static final int FREE_LINES = 32;
 
     private final Loop loop;
     private final MemoryQueue actions;
@@ -30,12 +35,11 @@ final class WriteMemory {
         this.mostSourceBytes = documents.mostDetailBytes();
     }
 
-    <T> CompletableFuture<T> forLines(int lines, boolean keyed, Supplier<CompletableFuture<T>> request) {
-        MemoryQueue.Grant room = actions.tryTake((long) HEAP_PER_LINE * Math.min(lines, 2 * Limits.REQUEST_WRITES));
-        if (room == null) {
-            throw refusal(keyed, "writes");
-        }
-        return holding(room, request);
+    /** @param refused answers in place of {@code request} if that does not get its turn in time */
+    <T> CompletableFuture<T> forLines(
+            int lines, boolean keyed, long deadlineNs, Supplier<CompletableFuture<T>> request, Function<Failure, CompletableFuture<T>> refused) {
+        long bytes = lines <= FREE_LINES ? 0 : (long) HEAP_PER_LINE * Math.min(lines, 2 * BulkLimits.ACTIONS);
+        return inTurn(actions.take(bytes), deadlineNs, request, () -> refused.apply(refusal(keyed, "writes")));
     }
 
     /** A document's size is not known before its write is logged, so the request waits for room for the largest. */
@@ -43,19 +47,29 @@ final class WriteMemory {
         long count = writes.items().stream()
                 .filter(item -> item.action.source() != null)
                 .count();
-        CompletableFuture<MemoryQueue.Grant> turn =
-                sources.take(Math.min(count * Limits.DOCUMENT_BYTES, mostSourceBytes));
+        return inTurn(
+                sources.take(Math.min(count * Limits.DOCUMENT_BYTES, mostSourceBytes)),
+                writes.deadlineNs(),
+                request,
+                () -> CompletableFuture.failedFuture(refusal(writes.key() != null, "[_source]s")));
+    }
+
+    private <T> CompletableFuture<T> inTurn(
+            CompletableFuture<MemoryQueue.Grant> turn, long deadlineNs, Supplier<CompletableFuture<T>> request, Supplier<CompletableFuture<T>> late) {
         if (turn.isDone()) {
             return turn.thenCompose(room -> holding(room, request));
         }
         // The writes need the other half of their time.
-        Duration patience = Duration.ofNanos(Math.max(0, writes.deadlineNs() - loop.nowNs()) / 2);
+        Duration patience = Duration.ofNanos(Math.max(0, deadlineNs - loop.nowNs()) / 2);
         return loop.within(patience, "waiting for memory", turn)
-                .exceptionally(late -> {
+                .handle((room, error) -> error == null)
+                .thenCompose(inTime -> {
+                    if (inTime) {
+                        return turn.thenCompose(room -> holding(room, request));
+                    }
                     loop.detach(turn.thenAccept(MemoryQueue.Grant::release));
-                    throw refusal(writes.key() != null, "[_source]s");
-                })
-                .thenCompose(room -> holding(room, request));
+                    return late.get();
+                });
     }
 
     private static <T> CompletableFuture<T> holding(MemoryQueue.Grant room, Supplier<CompletableFuture<T>> request) {

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.log;
 
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.protocol.Op;
@@ -55,7 +56,7 @@ public record AppendRequest(ProducerId producer, long sequence, List<Write> writ
         }
         List<Write> writes = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-            WriteRules.checkRoomForMore(writes.size());
+            WriteRules.checkRoomForMore(writes.size(), Limits.REQUEST_WRITES);
             try {
                 writes.add(write(index, body, parser));
             } catch (Failure refused) {

@@ -1,0 +1,24 @@
+package dev.shardlog.gateway.http;
+
+import dev.shardlog.protocol.Limits;
+import java.util.regex.Pattern;
+
+/**
+ * A bulk may be larger than other requests, so that the official helpers' default batches fit: Python's have up to 100 MiB, and
+ * JavaScript's 5 MB, however small their actions. A small heap lowers both limits to those of other requests.
+ */
+public final class BulkLimits {
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    private static final Pattern URI = Pattern.compile("(/[^/?]+)?/_bulk/?(\\?.*)?");
+
+    public static final int BYTES = Math.clamp(HEAP_BYTES / 10, Limits.REQUEST_BYTES, 100 << 20);
+
+    /** They take up to a quarter of the heap. */
+    public static final int ACTIONS = Math.clamp(HEAP_BYTES / 5120, Limits.REQUEST_WRITES, 250_000);
+
+    private BulkLimits() {}
+
+    public static int largestBody(String uri, int usualBytes) {
+        return URI.matcher(uri).matches() ? BYTES : usualBytes;
+    }
+}
