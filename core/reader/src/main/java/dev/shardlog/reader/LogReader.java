@@ -53,7 +53,7 @@ public final class LogReader implements TailSource {
     }
 
     private final Loop loop;
-    private final Network network;
+    private final ReadDetours writers;
     private final Metadata metadata;
     private final ChainReader chains;
     private final Trigger poll;
@@ -64,7 +64,7 @@ public final class LogReader implements TailSource {
     /** Polls are at least {@code pace} apart: a longer pace makes larger pages, and a shorter one fresher ones. */
     public LogReader(Loop loop, Network network, Metadata metadata, Function<String, Backend> backends, Duration pace) {
         this.loop = loop;
-        this.network = network;
+        this.writers = new ReadDetours(loop, network, metadata);
         this.metadata = metadata;
         this.chains = new ChainReader(backends);
         this.poll = new Trigger(loop, pace, () -> poll(read -> true));
@@ -125,7 +125,7 @@ public final class LogReader implements TailSource {
      * the writer reaches the metadata, or if it is of a release that makes no claims.
      */
     private CompletableFuture<Map<Integer, Long>> confirm(Address writer, List<Integer> shards) {
-        Supplier<CompletableFuture<Map<Integer, Long>>> inTurn = () -> network.call(
+        Supplier<CompletableFuture<Map<Integer, Long>>> inTurn = () -> writers.call(
                         writer, new ConfirmTails(shards), loop.timings().tailConfirmation())
                 .thenApply(ConfirmTails.Tails::tails);
         if (!metadata.reachable()) {
@@ -133,7 +133,7 @@ public final class LogReader implements TailSource {
         }
         CompletableFuture<ClusterState> state =
                 loop.within(loop.timings().tailConfirmation(), "reading the metadata", metadata.sync());
-        return network.call(writer, new ClaimTails(shards), loop.timings().tailConfirmation())
+        return writers.call(writer, new ClaimTails(shards), loop.timings().tailConfirmation())
                 .thenCompose(claims -> state.thenApply(claims::confirmedBy))
                 .exceptionallyCompose(error ->
                         Failure.of(error).kind() == Failure.Kind.RETRYABLE ? inTurn.get() : failedFuture(error));
@@ -196,7 +196,7 @@ public final class LogReader implements TailSource {
         }
         Fetch fetch = new Fetch(reads.stream().map(Read::cursor).toList(), (int) Math.ceilDiv(waitNs, 1_000_000));
         loop.when(
-                network.call(writer, fetch, loop.timings().tailSilence()),
+                writers.call(writer, fetch, loop.timings().tailSilence()),
                 news -> hear(reads, news),
                 failure -> reads.forEach(read -> readBackend(read, null)));
     }

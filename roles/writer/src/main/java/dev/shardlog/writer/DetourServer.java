@@ -1,5 +1,9 @@
 package dev.shardlog.writer;
 
+import dev.shardlog.runtime.Request;
+import dev.shardlog.reader.ConfirmTails;
+import dev.shardlog.reader.ClaimTails;
+import dev.shardlog.reader.Fetch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Member;
@@ -14,7 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Passes on the requests of a client that does not reach their shards' owner. The network bounds what is queued for that one. */
+/** Passes on the requests of a client or reader that does not reach their shards' owner. The network bounds what is queued for that one. */
 final class DetourServer {
     /** The owner answers every entry within two seconds of its arrival. */
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -35,16 +39,23 @@ final class DetourServer {
         network.serveInParts(Detour.class, this::pass);
         network.serve(
                 Detour.ForAliases.class,
-                detour -> network.call(writerAt(detour.to()).address(), detour.lookup(), TIMEOUT));
+                detour -> ask(detour.to(), detour.lookup()));
         network.serve(
                 Detour.ForLastEntries.class,
-                detour -> network.call(writerAt(detour.to()).address(), detour.question(), TIMEOUT));
+                detour -> ask(detour.to(), detour.question()));
         network.serve(
                 Detour.ForHold.class,
-                detour -> network.call(writerAt(detour.to()).address(), detour.hold(), TIMEOUT));
+                detour -> ask(detour.to(), detour.hold()));
         network.serve(
                 Detour.ForRelease.class,
-                detour -> network.call(writerAt(detour.to()).address(), detour.release(), TIMEOUT));
+                detour -> ask(detour.to(), detour.release()));
+        network.serve(Fetch.Detour.class, detour -> ask(detour.to(), detour.read()));
+        network.serve(ClaimTails.Detour.class, detour -> ask(detour.to(), detour.read()));
+        network.serve(ConfirmTails.Detour.class, detour -> ask(detour.to(), detour.read()));
+    }
+
+    private <R> CompletableFuture<R> ask(Address writer, Request<R> request) {
+        return network.call(writerAt(writer).address(), request, TIMEOUT);
     }
 
     private Member writerAt(Address address) {

@@ -1,0 +1,53 @@
+package dev.shardlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Three zones, of which the first two have an indexer each. */
+class CutLinkReadsTest {
+    private static final int DOCUMENTS = 12;
+
+    @ParameterizedTest(name = "on {0}, from {1} to {2}, whole zones: {3}, both ways: {4}")
+    @CsvSource({
+        "brokers, indexer-1, writer-2, true, true",
+        "objects, indexer-1, writer-2, true, true",
+        "brokers, indexer-1, writer-3, true, false",
+        "brokers, indexer-2, writer-3, true, true",
+        "brokers, writer-3, writer-1, false, true",
+        "brokers, indexer-1, writer-1, false, false"
+    })
+    void twoSecondsAfterALinkFailsEveryNodeAnswersGetsAndSearches(
+            String backend, String from, String to, boolean wholeZones, boolean bothWays) {
+        Scene scene = new Scene(1, new SimCluster.Shape(6, 3, 1, 3, 3, 3, 2, Duration.ofHours(1)), backend, 3);
+        SimCluster cluster = scene.cluster;
+        Http http = new Http(cluster, "shop");
+        for (int id = 0; id < DOCUMENTS; id++) {
+            http.await("PUT /shop/_doc/" + id + "?refresh=true", "{}");
+        }
+
+        NetworkPartition.of(wholeZones ? cluster.zone(from) : List.of(from), wholeZones ? cluster.zone(to) : List.of(to), bothWays)
+                .impose(cluster);
+        scene.runMillis(2000);
+
+        for (int round = 0; round < 8; round++) {
+            List<Http.Answer> answers = new ArrayList<>();
+            for (String node : cluster.names(Role.WRITER, Role.INDEXER)) {
+                http.sendTo(node, "GET /shop/_count", "", null, answers::add);
+                for (int id = 0; id < DOCUMENTS; id++) {
+                    http.sendTo(node, "GET /shop/_doc/" + id, "", null, answers::add);
+                }
+            }
+            http.sendTo("writer-3", "PUT /shop/_doc/" + round + "?refresh=true", "{}", null, answers::add);
+            scene.runMillis(3000);
+
+            assertThat(http.isIdle()).as("round %d: %s", round, http).isTrue();
+            assertThat(answers).allMatch(Http.Answer::isOk);
+        }
+    }
+}
