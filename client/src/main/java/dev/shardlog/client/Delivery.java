@@ -312,6 +312,7 @@ final class Delivery {
         private final List<Part> parts;
         private final List<PendingEntry> entries = new ArrayList<>();
         private final Loop.Timer timer;
+        private final long startNs = loop.nowNs();
         private int unlogged;
         private @Nullable Failure refusal;
 
@@ -362,9 +363,11 @@ final class Delivery {
             }
         }
 
+        /** A paced entry rests for the last quarter of its time, so that it ends in a clear refusal and not in doubt. */
         @Override
-        public boolean maySend() {
-            return request.maySend().getAsBoolean();
+        public boolean maySend(boolean paced) {
+            boolean late = request.deadlineNs() - loop.nowNs() < (request.deadlineNs() - startNs) / 4;
+            return !(paced && late) && request.maySend().getAsBoolean();
         }
 
         @Override

@@ -22,8 +22,8 @@ final class Flow {
         /** A writer has later aliases than {@link Flow#aliases}. By now the router has them too, if it could get them. */
         void stale();
 
-        /** While this is false, the queues hold what they have. */
-        default boolean maySend() {
+        /** While this is false, the queues hold what they have. {@code paced} tells whether that was last refused for pacing. */
+        default boolean maySend(boolean paced) {
             return true;
         }
 

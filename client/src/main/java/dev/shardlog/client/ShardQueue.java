@@ -24,6 +24,12 @@ final class ShardQueue {
     /** A queue idle for this long takes a new id, because its shard may one day forget the old one. */
     private static final Duration RENEW_AFTER = Duration.ofHours(1);
 
+    /** The label of a refusal for pacing, which is OpenSearch's name for one that should be sent again. */
+    private static final String PACED = "rejected_execution_exception";
+
+    /** A paced shard has work for a fraction of a second, so after a longer pause its indexers would be idle. */
+    private static final Duration LONGEST_PACED_PAUSE = Duration.ofMillis(100);
+
     /**
      * One sending of an entry.
      *
@@ -52,6 +58,7 @@ final class ShardQueue {
     private long lastUsedNs;
     private int round;
     private int failures;
+    private boolean paced;
     private Loop.@Nullable Timer pause;
 
     ShardQueue(Loop loop, Router router, Flow flow, int shard) {
@@ -89,7 +96,7 @@ final class ShardQueue {
     /** The next entry that may be sent now, with its header filled in. */
     @Nullable
     Attempt next() {
-        if (pause == null && hasMore() && !flow.listener.maySend()) {
+        if (pause == null && hasMore() && !flow.listener.maySend(paced)) {
             pause = loop.schedule(flow.options.backoff(), this::resume);
         }
         PendingEntry next = pause != null ? null : audits.isEmpty() ? takeUnsent() : audits.removeFirst();
@@ -164,6 +171,8 @@ final class ShardQueue {
                                         + " minutes, or a quarter of its writer's heap"));
             case OVERLOADED ->
                 failed(attempt, new Failure(Failure.Kind.OVERLOADED, "shard " + shard + " is overloaded"));
+            case PACED ->
+                failed(attempt, new Failure(Failure.Kind.OVERLOADED, "shard " + shard + " takes writes only as fast as its indexers can follow").as(PACED));
             case HELD ->
                 failed(
                         attempt,
@@ -243,10 +252,11 @@ final class ShardQueue {
 
     private void retry(PendingEntry shipment, Failure cause) {
         shipment.setback = cause;
+        paced = cause.label().equals(PACED);
         ProducerOptions options = flow.options;
         if (cause.kind() == Failure.Kind.INVALID) {
             flow.listener.refused(shipment, cause);
-        } else if (!cause.isTransient() || (!flow.waitsForRoom && cause.kind() == Failure.Kind.OVERLOADED)) {
+        } else if (!cause.isTransient() || (!flow.waitsForRoom && !paced && cause.kind() == Failure.Kind.OVERLOADED)) {
             flow.fail(cause);
         } else if (isOutOfPatience(shipment)) {
             flow.fail(Failure.unknown("gave up after " + options.patience().toSeconds() + " s: " + cause.getMessage()));
@@ -254,6 +264,7 @@ final class ShardQueue {
             goBack();
             long pauseNs =
                     Math.min(options.maxBackoff().toNanos(), options.backoff().toNanos() << Math.min(failures++, 20));
+            pauseNs = paced ? Math.min(pauseNs, LONGEST_PACED_PAUSE.toNanos()) : pauseNs;
             pauseNs -= options.jitter() ? loop.random().nextLong(pauseNs / 2 + 1) : 0;
             pause = loop.schedule(Duration.ofNanos(pauseNs), this::resume);
             router.paused(this);

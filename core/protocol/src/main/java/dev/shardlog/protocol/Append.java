@@ -46,7 +46,9 @@ public record Append(byte[] entries, long aliases, UsedNames pending)
         /** The writer knows later aliases. The entry is not in the log, and no copy with these or older ones ever will be. */
         STALE,
         /** It waits for the metadata to store a change of names, or the creation of its index. */
-        HELD
+        HELD,
+        /** The shard's replicas are behind, so it takes writes only at their pace. The entry should be sent again soon. */
+        PACED
     }
 
     /**

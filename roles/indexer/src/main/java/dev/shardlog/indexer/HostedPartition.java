@@ -1,5 +1,8 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.reader.AskProgress;
+import java.util.Collections;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ArchiveState;
@@ -304,6 +307,14 @@ final class HostedPartition {
         return replica == null || !partition.has(shard)
                 ? 0
                 : replica.applied()[partition.shards().indexOf(shard)];
+    }
+
+    /** Empty if it lacks the shard, or is catching up after a fault, for which no feed is slowed. */
+    Optional<AskProgress.Progress> progress(int shard) {
+        int slot = Collections.binarySearch(partition.shards(), shard);
+        return replica == null || slot < 0 || replica.lag().isRecovering()
+                ? Optional.empty()
+                : Optional.of(new AskProgress.Progress(shard, replica.applied()[slot], replica.searchable()[slot], replica.isBusy()));
     }
 
     boolean isBehind() {

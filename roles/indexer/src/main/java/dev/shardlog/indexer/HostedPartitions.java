@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.reader.AskProgress;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Layout;
@@ -141,6 +142,13 @@ final class HostedPartitions {
                 .mapToLong(copy -> copy.applied(shard))
                 .max()
                 .orElse(0);
+    }
+
+    AskProgress.Report progress(List<Integer> shards) {
+        return new AskProgress.Report(hosted.values().stream()
+                .filter(this::isAsked)
+                .flatMap(copy -> shards.stream().flatMap(shard -> copy.progress(shard).stream()))
+                .toList());
     }
 
     /** Takes back what it has passed and may need after all. */

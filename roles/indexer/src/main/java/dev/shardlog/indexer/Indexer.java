@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.reader.AskProgress;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
@@ -141,6 +142,7 @@ public final class Indexer {
         network.serve(
                 IndexerMessages.LookUpWords.class,
                 asked -> searches.lookUp(asked, () -> searchable(asked.targets(), asked.evenIfLagging())));
+        network.serve(AskProgress.class, asked -> CompletableFuture.completedFuture(hosted.progress(warm ? asked.shards() : List.of())));
         network.serve(AskApplied.class, asked -> CompletableFuture.completedFuture(hosted.applied(asked.shard())));
         // An outcome may rest on a field that the asking gateway has not heard of yet.
         ArchiveWaits archive = new ArchiveWaits(loop, metadata);

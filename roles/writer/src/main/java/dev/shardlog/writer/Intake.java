@@ -24,6 +24,7 @@ final class Intake {
     private final Metadata metadata;
     private final OwnedShards shards;
     private final WriteBudget budget;
+    private final FeedPacer pacer;
     private final long keyLimit;
     private final Trigger send;
     private final ArrayDeque<Reply> inFlight = new ArrayDeque<>();
@@ -32,11 +33,12 @@ final class Intake {
     private long refusals;
     private long keys;
 
-    Intake(Loop loop, Metadata metadata, OwnedShards shards, Contacts contacts, WriterTuning tuning) {
+    Intake(Loop loop, Metadata metadata, OwnedShards shards, Contacts contacts, FeedPacer pacer, WriterTuning tuning) {
         this.loop = loop;
         this.metadata = metadata;
         this.shards = shards;
         this.budget = new WriteBudget(shards, contacts, tuning.unreleasedBytes());
+        this.pacer = pacer;
         this.keyLimit = tuning.keys();
         this.send = new Trigger(loop, Duration.ZERO, this::sendNews);
     }
@@ -51,6 +53,7 @@ final class Intake {
             throw Failure.invalid("an append with no entries");
         }
         budget.recountIfShort();
+        pacer.observe(entries);
         Reply reply = new Reply(entries.size(), loop.nowNs(), earlyParts, this::hasNews);
         inFlight.addLast(reply);
         AliasFence.Basis basis = new AliasFence.Basis(append.aliases(), append.pending());
@@ -69,14 +72,17 @@ final class Intake {
                 boolean hasRoom = budget.admits(shard, entry.size());
                 refusals += hasRoom ? 0 : 1;
                 reply.measure(place, entry, shard.meter);
-                shard.offer(entry, basis, reply, place, hasRoom ? refusalOfKey(entry) : Verdict.OVERLOADED);
+                shard.offer(entry, basis, reply, place, hasRoom ? refusalOf(shard, entry) : Verdict.OVERLOADED);
             }
         }
         return reply.last();
     }
 
-    private @Nullable Verdict refusalOfKey(Entry entry) {
-        return keys >= keyLimit && entry.producer().isKey() ? Verdict.TOO_MANY_KEYS : null;
+    private @Nullable Verdict refusalOf(OwnedShard shard, Entry entry) {
+        if (keys >= keyLimit && entry.producer().isKey()) {
+            return Verdict.TOO_MANY_KEYS;
+        }
+        return pacer.admits(shard, entry) ? null : Verdict.PACED;
     }
 
     /** How many entries with idempotency keys the shards remembered at the last tick. */

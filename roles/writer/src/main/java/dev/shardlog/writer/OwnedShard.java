@@ -33,6 +33,7 @@ final class OwnedShard {
     final int number;
     final int epoch;
     final StallTimer progress;
+    final ShardPace pace = new ShardPace();
 
     long gainedNs;
 

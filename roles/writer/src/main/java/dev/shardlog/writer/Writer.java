@@ -61,6 +61,7 @@ public final class Writer {
     private final Meters meters;
     private final SegmentPolicy steering;
     private final Linker linker;
+    private final FeedPacer pacer;
     private final Intake intake;
     private final TailCache cache;
     private final TailServer tails;
@@ -88,7 +89,8 @@ public final class Writer {
         this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);
-        this.intake = new Intake(loop, metadata, shards, contacts, tuning);
+        this.pacer = new FeedPacer(loop, network, metadata, shards);
+        this.intake = new Intake(loop, metadata, shards, contacts, pacer, tuning);
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
         this.sightings = new TailProbe(loop, network, shards);
@@ -219,6 +221,7 @@ public final class Writer {
             figures.put(Condition.CANNOT_APPEND, 1L);
         }
         contacts.report(figures);
+        pacer.report(figures);
         List<Integer> silent = silentShards();
         List<String> problems = new ArrayList<>(tables.report(figures));
         if (!silent.isEmpty()) {

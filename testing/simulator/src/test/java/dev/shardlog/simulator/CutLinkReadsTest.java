@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three zones, of which the first two have an indexer each. */
+@Tag("slow")
 class CutLinkReadsTest {
     private static final int DOCUMENTS = 12;
 

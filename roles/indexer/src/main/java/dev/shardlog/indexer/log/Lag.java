@@ -43,6 +43,9 @@ public final class Lag {
     /** Whether it has come close to the tail since it opened. */
     private boolean settled;
 
+    /** Whether a start, a pause or a cut has put it behind, and it has not come close to the tail since. */
+    private boolean recovering = true;
+
     private long updatedNs;
 
     /** Whether the node has stood still since the tails that it last reached were asked for. */
@@ -99,6 +102,7 @@ public final class Lag {
                 woken = false;
                 cutOff = cutOffInProbe;
                 lastMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - probedNs);
+                recovering &= lastMillis > TOLERATED.toMillis() / 2;
                 settled |= lastMillis <= TOLERATED.toMillis() / 2;
             }
         }
@@ -164,6 +168,7 @@ public final class Lag {
     private void beginFault(boolean inBacklog) {
         if (!woken && !cutOff) {
             faultInBacklog = inBacklog;
+            recovering |= !inBacklog;
         }
     }
 
@@ -193,6 +198,10 @@ public final class Lag {
     /** Whether every write that was acknowledged before the replica opened is searchable. */
     public boolean hasCaughtUp() {
         return caughtUp;
+    }
+
+    public boolean isRecovering() {
+        return recovering || hasSlept() || cutOff;
     }
 
     public boolean isLagging() {

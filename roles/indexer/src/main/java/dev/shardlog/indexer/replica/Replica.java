@@ -409,6 +409,11 @@ public final class Replica implements LocalCopy {
         return store;
     }
 
+    /** Whether it has writes in hand, and only its own speed keeps it from applying them. */
+    public boolean isBusy() {
+        return !extendingMapping && (applying || isFull());
+    }
+
     public Lag lag() {
         return lag;
     }

@@ -1,0 +1,144 @@
+package dev.shardlog.writer;
+
+import dev.shardlog.reader.AskProgress.Progress;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from its replicas' progress whether a shard takes more writes now. It has no limit until they lag, and none again
+ * once feeds have stayed within it for a while. It follows the median copy, which of two is the faster, so one slow copy slows nobody.
+ */
+final class ShardPace {
+    /** Gets and changes of numbers wait for the applying. */
+    private static final Duration APPLY_TOLERATED = Duration.ofMillis(1500);
+
+    private static final Duration APPLY_TARGET = Duration.ofMillis(500);
+    private static final Duration SEARCH_TOLERATED = Duration.ofSeconds(3);
+    private static final Duration SEARCH_TARGET = Duration.ofSeconds(2);
+    private static final long CALM_NS = Duration.ofSeconds(5).toNanos();
+
+    /** A backlog that would take this long need not grow old to count. The log can be 30 times as fast as its replicas. */
+    private static final Duration FLOOD = Duration.ofSeconds(3);
+
+    private static final long LEAST_FLOOD_WRITES = 200;
+    private static final long FLOOD_PROOF_NS = Duration.ofMillis(250).toNanos();
+
+    /** A copy that is silent, starved or stuck for this long has a fault, which slower feeds would not mend. */
+    private static final long SILENT_NS = Duration.ofMillis(1200).toNanos();
+
+    private static final long STARVED_NS = Duration.ofMillis(800).toNanos();
+    private static final long STUCK_NS = Duration.ofSeconds(10).toNanos();
+
+    /** Small changes may pass the limit by this share of the replicas' speed. */
+    private static final double RESERVE_SHARE = 0.25;
+
+    private static final double LEAST_RESERVE_PER_SECOND = 20;
+
+    private record Copy(Progress progress, long heardNs, long movedNs, long fedNs) {}
+
+    private record Windows(BacklogWindow applied, BacklogWindow searchable) {}
+
+    private final Map<String, Copy> copies = new LinkedHashMap<>();
+
+    /** Null until a copy has reported. */
+    private @Nullable Windows windows;
+
+    private boolean hasGuide;
+    private boolean lostCopy;
+    private boolean swamped;
+    private long swampedNs;
+    private boolean limited;
+    private long neededLimitNs;
+    private long updatedNs;
+    private double reserve;
+
+    /** @param tail the end of the shard's released writes when the indexer was asked */
+    void hear(String indexer, Progress progress, long tail, long nowNs) {
+        Copy last = copies.getOrDefault(indexer, new Copy(progress, nowNs, nowNs, nowNs));
+        boolean applies = progress.applied() != last.progress().applied();
+        boolean moved = applies || progress.searchable() != last.progress().searchable() || progress.searchable() >= tail;
+        boolean fed = applies || progress.busy() || progress.applied() >= tail;
+        copies.put(indexer, new Copy(progress, nowNs, moved ? nowNs : last.movedNs(), fed ? nowNs : last.fedNs()));
+    }
+
+    /** Whether there is nothing to ask the replicas until the shard gets another write. */
+    boolean isIdle(long tail) {
+        return !limited && !copies.isEmpty() && copies.values().stream().allMatch(copy -> copy.progress().searchable() >= tail);
+    }
+
+    /** The positions are as for {@link BacklogWindow#update}. */
+    void update(long tail, long next, long nowNs) {
+        lostCopy = copies.values().removeIf(copy -> nowNs - copy.heardNs() > SILENT_NS);
+        List<Progress> counted = copies.values().stream()
+                .filter(copy -> copy.heardNs() - copy.fedNs() < STARVED_NS && copy.heardNs() - copy.movedNs() < STUCK_NS)
+                .map(Copy::progress)
+                .toList();
+        hasGuide = !counted.isEmpty();
+        swamped &= hasGuide;
+        limited &= nowNs - neededLimitNs < CALM_NS;
+        if (hasGuide) {
+            follow(median(counted, Progress::applied), median(counted, Progress::searchable).searchable(), tail, next, nowNs);
+        }
+        updatedNs = nowNs;
+    }
+
+    private void follow(Progress applier, long searchable, long tail, long next, long nowNs) {
+        if (windows == null) {
+            windows = new Windows(
+                    new BacklogWindow(APPLY_TOLERATED, APPLY_TARGET, applier.applied(), nowNs),
+                    new BacklogWindow(SEARCH_TOLERATED, SEARCH_TARGET, searchable, nowNs));
+            updatedNs = nowNs;
+        }
+        windows.applied().update(applier.applied(), applier.busy(), tail, next, nowNs);
+        windows.searchable().update(searchable, true, tail, next, nowNs);
+        boolean wasSwamped = swamped;
+        swamped = tail - applier.applied() > Math.max(LEAST_FLOOD_WRITES, windows.applied().capacityIn(FLOOD));
+        swampedNs = wasSwamped ? swampedNs : nowNs;
+        boolean flooded = swamped && applier.busy() && nowNs - swampedNs >= FLOOD_PROOF_NS;
+        if (flooded || windows.applied().isOverdue() || windows.searchable().isOverdue()) {
+            if (!limited) {
+                windows.applied().startAt(next);
+                windows.searchable().startAt(next);
+            }
+            limited = true;
+            neededLimitNs = nowNs;
+        }
+        double perSecond = Math.max(LEAST_RESERVE_PER_SECOND, RESERVE_SHARE * windows.searchable().writesPerSecond());
+        reserve = Math.min(perSecond, reserve + perSecond * (double) (nowNs - updatedNs) / 1e9);
+    }
+
+    /** Whether the replicas should be asked again very soon. After an idle time, every report is outdated. */
+    boolean needsNews() {
+        return isLimited() || swamped || lostCopy;
+    }
+
+    boolean isLimited() {
+        return limited && hasGuide;
+    }
+
+    /** Whether an entry of any size may take this position. */
+    boolean admits(long next) {
+        if (!isLimited() || windows == null || (windows.applied().admits(next) && windows.searchable().admits(next))) {
+            return true;
+        }
+        neededLimitNs = updatedNs;
+        return false;
+    }
+
+    /** For a small change that {@link #admits} has turned down. */
+    boolean takeFromReserve(int writes) {
+        boolean enough = reserve >= writes;
+        reserve -= enough ? writes : 0;
+        return enough;
+    }
+
+    /** The slowest of the faster half. */
+    private static Progress median(List<Progress> copies, ToLongFunction<Progress> position) {
+        return copies.stream().sorted(Comparator.comparingLong(position)).toList().get(copies.size() / 2);
+    }
+}

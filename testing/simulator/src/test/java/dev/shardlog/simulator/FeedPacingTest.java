@@ -1,0 +1,79 @@
+package dev.shardlog.simulator;
+
+import org.junit.jupiter.api.Tag;
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A feed sends as fast as it is answered, to indexers whose every task is slow. */
+@Tag("slow")
+class FeedPacingTest {
+    private final Scene scene = new Scene(1, new SimCluster.Shape(2, 1, 1, 1, 3, 1, 2, Duration.ofHours(1)), BROKERS);
+    private final Http http = new Http(scene.cluster, "shop");
+    private final List<Http.Answer> feedAnswers = new ArrayList<>();
+    private boolean feeding = true;
+
+    @Test
+    void aFloodIsSlowedWhileGetsAndSmallChangesGoOn() {
+        http.await("PUT /shop/_doc/0?refresh=true", "{\"text\":\"new\"}");
+        scene.runMillis(3000);
+        for (String indexer : scene.cluster.names(Role.INDEXER)) {
+            scene.cluster.node(indexer).disk().setMaxDelay(Duration.ofMillis(120));
+        }
+        String till = newProducer();
+        feed(newProducer(), 1);
+        scene.world.runUntil(Duration.ofSeconds(10), "both shards are paced", () -> figure("paced_shards") == 2);
+        scene.runMillis(30_000);
+
+        for (int sequence = 1; sequence <= 5; sequence++) {
+            CompletableFuture<Http.Answer> change = new CompletableFuture<>();
+            CompletableFuture<Http.Answer> get = new CompletableFuture<>();
+            http.send("POST /shop/_append", request(till, sequence, 1), change::complete);
+            http.send("GET /shop/_doc/0", "", get::complete);
+            scene.runMillis(50);
+            assertThat(change).isCompletedWithValueMatching(Http.Answer::isOk);
+            scene.runMillis(2000);
+            assertThat(get).isCompletedWithValueMatching(Http.Answer::isOk);
+        }
+        assertThat(figure("paced_entries")).isPositive();
+        assertThat(feedAnswers.reversed().subList(0, 20)).allMatch(Http.Answer::isOk);
+
+        feeding = false;
+        scene.runMillis(10_000);
+        assertThat(figure("paced_shards")).isZero();
+        assertThat(scene.cluster.trouble()).isEmpty();
+    }
+
+    private void feed(String producer, int sequence) {
+        http.sendTo("writer-1", "POST /shop/_append", request(producer, sequence, 60), null, answer -> {
+            answer.require(answer.isOk() || answer.isTransient(), "a sound request succeeds");
+            feedAnswers.add(answer);
+            if (feeding) {
+                http.after(Duration.ofMillis(10), () -> feed(producer, sequence + (answer.isOk() ? 1 : 0)));
+            }
+        });
+    }
+
+    private String newProducer() {
+        return http.await("POST /_log/producers", "").get("producer").asString();
+    }
+
+    private static String request(String producer, int sequence, int writes) {
+        String list = IntStream.range(0, writes)
+                .mapToObj(id -> "{\"op\":\"upsert\",\"id\":\"%d\",\"doc\":{\"text\":\"%s\"}}".formatted(id, (sequence + " ").repeat(400)))
+                .collect(joining(","));
+        return "{\"producer\":\"%s\",\"sequence\":%d,\"writes\":[%s]}".formatted(producer, sequence, list);
+    }
+
+    private long figure(String name) {
+        return scene.cluster.condition("writer-1").figures().getOrDefault(name, 0L);
+    }
+}
