@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import java.util.concurrent.atomic.LongAccumulator;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Write;
@@ -22,6 +23,7 @@ final class GroupSearch {
     private final Scatter.Group group;
     private final IndexerMessages.Asker asker;
     private final SearchMemory.Reservation memory;
+    private final LongAccumulator lagMillis;
     private List<Part> parts = List.of();
 
     /** What {@link #parts} count as in the caller's memory. */
@@ -32,12 +34,13 @@ final class GroupSearch {
             ReplicaSelector selector,
             Scatter.Group group,
             IndexerMessages.Asker asker,
-            SearchMemory.Reservation memory) {
+            Scatter.Caller caller) {
         this.state = state;
         this.selector = selector;
         this.group = group;
         this.asker = asker;
-        this.memory = memory;
+        this.memory = caller.memory();
+        this.lagMillis = caller.lagMillis();
     }
 
     /** By scope, from the last answer. */
@@ -61,6 +64,7 @@ final class GroupSearch {
         return ask(again -> new IndexerMessages.SearchPartitions(group.targets(), wanted, statistics, asker, again))
                 .thenApply(answer -> {
                     memory.add(answer.found().bytes() - bytes);
+                    lagMillis.accumulate(answer.lagMillis());
                     bytes = answer.found().bytes();
                     parts = new ArrayList<>(answer.found().parts());
                     return Done.DONE;

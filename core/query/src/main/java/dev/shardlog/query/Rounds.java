@@ -72,7 +72,7 @@ final class Rounds {
                 spares ? Ranking.share(search.page().top(), groups.size(), DEVIATIONS_OF_SOURCES) : top);
         IndexerMessages.Asker asker = askerOf(caller, groups.size());
         this.groups = groups.stream()
-                .map(group -> new GroupSearch(state, selector, group, asker, caller.memory()))
+                .map(group -> new GroupSearch(state, selector, group, asker, caller))
                 .toList();
     }
 
@@ -81,7 +81,7 @@ final class Rounds {
                 caller.parameters().token(),
                 caller.requestBytes(),
                 answerBytes(caller, groups),
-                caller.pin() == null ? null : caller.pin().lease());
+                caller.pin() == null ? null : caller.pin().lease(), caller.parameters().maxStalenessMillis());
     }
 
     /** Takes a round to learn the statistics, if the search needs them and no one indexer has them all. */

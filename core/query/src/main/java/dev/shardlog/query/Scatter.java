@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import java.util.concurrent.atomic.LongAccumulator;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Names;
@@ -29,12 +30,13 @@ final class Scatter {
      *
      * @param memory counts each answer as it arrives
      * @param pin null to search the newest views
+     * @param lagMillis keeps the highest that any answer has told
      */
     record Caller(
             SearchParameters parameters,
             SearchMemory.Reservation memory,
             long requestBytes,
-            PinClient.@Nullable Pin pin) {}
+            PinClient.@Nullable Pin pin, LongAccumulator lagMillis) {}
 
     private static final int MOST_TOKENS = 1024;
     private static final int MOST_CACHED_GROUPS = 64;

@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.query.model.TimeSpan;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
@@ -28,9 +29,11 @@ public record SearchParameters(Map<String, String> values, String token) {
     public static final List<String> FOR_INDEXES =
             List.of("preference", "ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
 
+    /** Those, and how old an answer may be. */
+    static final List<String> FOR_REPLICAS = joined(FOR_INDEXES, "max_staleness");
+
     /** Those after the first three tune how OpenSearch works, and change no answer. */
-    public static final List<String> FOR_ANY_SEARCH = joined(
-            FOR_INDEXES,
+    public static final List<String> FOR_ANY_SEARCH = joined(FOR_REPLICAS,
             "search_type",
             "typed_keys",
             "rest_total_hits_as_int",
@@ -45,7 +48,7 @@ public record SearchParameters(Map<String, String> values, String token) {
     /** These make a {@code query_string}. */
     private static final String[] OF_QUERY = {"q", "df", "default_operator", "analyzer", "analyze_wildcard", "lenient"};
 
-    public static final List<String> FOR_COUNT = joined(FOR_INDEXES, OF_QUERY);
+    public static final List<String> FOR_COUNT = joined(FOR_REPLICAS, OF_QUERY);
     public static final List<String> FOR_SEARCH = joined(
             joined(FOR_ANY_SEARCH, OF_QUERY),
             "explain",
@@ -124,6 +127,11 @@ public record SearchParameters(Map<String, String> values, String token) {
 
     boolean totalAsNumber() {
         return flag("rest_total_hits_as_int");
+    }
+
+    long maxStalenessMillis() {
+        String text = values.get("max_staleness");
+        return text == null ? Long.MAX_VALUE : TimeSpan.millis("max_staleness", text);
     }
 
     String preference() {

@@ -1,5 +1,7 @@
 package dev.shardlog.query;
 
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAccumulator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -179,12 +181,15 @@ public final class Searching {
                 .thenCompose(inner -> search(
                                 new Run(
                                         run.names,
-                                        run.parameters.only(SearchParameters.FOR_INDEXES),
+                                        run.parameters.only(SearchParameters.FOR_REPLICAS),
                                         inner.getValue(),
                                         run.parse,
                                         run.pin),
                                 startNs)
-                        .thenCompose(found -> offload.run(() -> inner.getKey().join(found))));
+                        .thenCompose(found -> {
+ found.lagMillis().ifPresent(result.caller().lagMillis()::accumulate);
+ return offload.run(() -> inner.getKey().join(found));
+}));
     }
 
     private CompletableFuture<SearchReply> word(Result result, List<IndexerMessages.Part> parts, long startNs) {
@@ -229,7 +234,14 @@ public final class Searching {
         }
 
         CompletableFuture<JsonReply> answer(Function<Result, CompletableFuture<JsonReply>> word) {
-            return start().thenCompose(word).whenComplete((reply, error) -> reserved.close());
+            return start().thenCompose(result -> word.apply(result).thenApply(reply -> dated(reply, result.caller().lagMillis().get()))).whenComplete((reply, error) -> reserved.close());
+        }
+
+        private JsonReply dated(JsonReply reply, long lagMillis) {
+            if (lagMillis > parameters.maxStalenessMillis()) {
+                throw Failure.retryable("the answer may lack the writes of the last " + lagMillis + " ms, which is more than [max_staleness] allows");
+            }
+            return new JsonReply(reply.status(), reply.json(), OptionalLong.of(lagMillis));
         }
 
         private CompletableFuture<Result> start() {
@@ -288,7 +300,7 @@ public final class Searching {
                         return parse.apply(indexes, parameters.over(Json.read(body)), nowMillis, own);
                     })
                     .thenCompose(request -> {
-                        Scatter.Caller caller = new Scatter.Caller(parameters, own, own.bytes(), pin);
+                        Scatter.Caller caller = new Scatter.Caller(parameters, own, own.bytes(), pin, new LongAccumulator(Math::max, 0));
                         Search search = request.search();
                         return scatter.search(state, search, caller)
                                 .exceptionallyCompose(error -> {

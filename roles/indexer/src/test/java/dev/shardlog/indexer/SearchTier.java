@@ -162,7 +162,7 @@ final class SearchTier {
             return workers.of(token)
                     .run(() -> Duration.ofNanos((long) (meanNs * world.random().nextDouble(0.5, 1.5))))
                     .thenApply(time -> new IndexerMessages.Searched(
-                            new IndexerMessages.Parts(List.of(), 0), workers.loadOf(token)));
+                            new IndexerMessages.Parts(List.of(), 0), workers.loadOf(token), 0));
         });
     }
 

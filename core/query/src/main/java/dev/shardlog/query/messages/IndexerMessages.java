@@ -82,10 +82,11 @@ public final class IndexerMessages {
      * @param requestBytes about what the search itself takes, while it waits
      * @param answerBytes the most that the caller has room for
      * @param lease names the pinned views to search, in place of the newest
+     * @param maxStalenessMillis the most {@link Searched#lagMillis} that the caller takes
      */
-    public record Asker(String token, long requestBytes, long answerBytes, PinMessages.@Nullable Lease lease) {
+    public record Asker(String token, long requestBytes, long answerBytes, PinMessages.@Nullable Lease lease, long maxStalenessMillis) {
         public Asker(String token, long requestBytes, long answerBytes) {
-            this(token, requestBytes, answerBytes, null);
+            this(token, requestBytes, answerBytes, null, Long.MAX_VALUE);
         }
     }
 
@@ -113,8 +114,9 @@ public final class IndexerMessages {
             List<Target> targets, Search search, @Nullable Statistics statistics, Asker asker, boolean evenIfLagging)
             implements Request<Searched> {}
 
+    /** @param lagMillis it reflects every write that was acknowledged this long before the search began */
     @Compact
-    public record Searched(Parts found, Load load) implements WithLoad {}
+    public record Searched(Parts found, Load load, long lagMillis) implements WithLoad {}
 
     /** Counts the terms that suggestions are chosen from. */
     @Compact

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.documents;
 
+import java.util.concurrent.atomic.LongAccumulator;
 import static dev.shardlog.gateway.http.Permission.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -178,6 +179,7 @@ public final class SearchEndpoints {
         private final List<Item> items;
         private final SearchMemory.Reservation memory;
         private final byte[][] answers;
+        private final LongAccumulator lagMillis = new LongAccumulator(Math::max, 0);
         private int started;
         private long bytes;
 
@@ -195,7 +197,10 @@ public final class SearchEndpoints {
             Item item = items.get(number);
             return searching
                     .search(item.indexes(), item.parameters(), item.body())
-                    .thenApply(reply -> withStatus(reply.json()))
+                    .thenApply(reply -> {
+ reply.lagMillis().ifPresent(lagMillis::accumulate);
+ return withStatus(reply.json());
+})
                     .exceptionally(error ->
                             Replies.error(Bugs.contain("a search", error)).body())
                     .thenCompose(answer -> {
@@ -226,7 +231,7 @@ public final class SearchEndpoints {
             for (int i = 0; i < answers.length; i++) {
                 json.put((byte) (i == 0 ? '[' : ',')).put(answers[i]);
             }
-            return Replies.json(200, json.put((byte) ']').put((byte) '}').array());
+            return Replies.withLag(Replies.json(200, json.put((byte) ']').put((byte) '}').array()), lagMillis.get());
         }
     }
 }

@@ -24,7 +24,15 @@ public final class Replies {
     }
 
     public static CompletableFuture<Reply> of(CompletableFuture<JsonReply> answer) {
-        return answer.thenApply(reply -> json(reply.status(), reply.json()));
+        return answer.thenApply(reply -> {
+            Reply plain = json(reply.status(), reply.json());
+            return reply.lagMillis().isPresent() ? withLag(plain, reply.lagMillis().getAsLong()) : plain;
+        });
+    }
+
+    /** Says how far the answer to a search may be out of date. */
+    public static Reply withLag(Reply reply, long millis) {
+        return withHeader(reply, "Shardlog-Lag-Millis", Long.toString(millis));
     }
 
     public static Reply ok(Object value) {

@@ -33,6 +33,7 @@ public final class Lag {
 
     private long askedAllNs;
     private long probedNs;
+    private long reachedProbeNs;
     private boolean probing = true;
     private boolean asking;
     private boolean caughtUp;
@@ -78,6 +79,7 @@ public final class Lag {
         this.log = log;
         this.shards = shards;
         this.probedNs = loop.nowNs();
+        this.reachedProbeNs = probedNs;
         this.updatedNs = probedNs;
         this.askedAllNs = probedNs;
         this.fed = new long[shards.size()];
@@ -99,6 +101,7 @@ public final class Lag {
             probing = !Positions.reach(searchable, wanted);
             if (!probing) {
                 caughtUp = true;
+                reachedProbeNs = probedNs;
                 woken = false;
                 cutOff = cutOffInProbe;
                 lastMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - probedNs);
@@ -221,6 +224,11 @@ public final class Lag {
     /** How long the last probe took, or the present one has taken if that is longer. */
     public long millis() {
         return Math.max(lastMillis, probeMillis());
+    }
+
+    /** Once it {@linkplain #hasCaughtUp has caught up}: every write that was acknowledged this long ago is searchable. */
+    public long stalenessMillis() {
+        return Math.ceilDiv(loop.nowNs() - reachedProbeNs, 1_000_000);
     }
 
     private long probeMillis() {

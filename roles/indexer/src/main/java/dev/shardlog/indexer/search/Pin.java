@@ -23,6 +23,7 @@ final class Pin {
     PinMessages.@Nullable Memo memo;
     PinMessages.Cursor cursor = PinMessages.Cursor.START;
     Duration keep;
+    long openingLagMillis;
 
     /** By {@link Loop#awakeNs}. */
     long usedNs;
@@ -35,6 +36,10 @@ final class Pin {
         this.keep = keep;
         this.openedNs = nowNs;
         this.usedNs = nowNs;
+    }
+
+    long lagMillisAt(long nowNs) {
+        return openingLagMillis + Math.ceilDiv(nowNs - openedNs, 1_000_000);
     }
 
     Stream<View.Leaf> leaves() {

@@ -2,6 +2,7 @@ package dev.shardlog.indexer.search;
 
 import dev.shardlog.index.analysis.Recipes;
 import dev.shardlog.index.analysis.TokenLister;
+import java.util.concurrent.atomic.AtomicLong;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SegmentWorkers;
@@ -79,6 +80,7 @@ public final class Searches {
 
     public CompletableFuture<PinMessages.Holder> pin(PinMessages.Open asked, List<Replica> replicas) {
         Pin pin = pins.begin(asked.token(), asked.key());
+        pin.openingLagMillis = Math.max(pin.openingLagMillis, Staleness.millisOf(replicas));
         Set<String> indexes = Set.copyOf(asked.indexes());
         List<FileGuard> guards = replicas.stream().map(Replica::guard).toList();
         Map<Integer, Pin.Held> views = new TreeMap<>();
@@ -116,13 +118,20 @@ public final class Searches {
 
     public CompletableFuture<IndexerMessages.Searched> search(
             IndexerMessages.SearchPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
+        IndexerMessages.Asker asker = asked.asker();
+        // It is taken before the views, which can only be newer.
+        AtomicLong lagMillis = new AtomicLong(
+                asker.lease() == null ? 0 : pins.use(asker.token(), asker.lease()).lagMillisAt(around.loop().nowNs()));
         return run(
-                        asked.asker(),
+                        asker,
                         asked.targets(),
-                        replicas,
+                        () -> replicas.get().thenCompose(ready -> Staleness.reduceTo(asker.maxStalenessMillis(), ready, around.log())
+                                .thenApply(millis -> {
+                                    lagMillis.set(millis);
+                                    return ready;
+                                })),
                         (views, budget) -> finder.search(views, updated(asked.search()), asked.statistics(), budget))
-                .thenApply(found -> new IndexerMessages.Searched(
-                        found, workers.loadOf(asked.asker().token())));
+                .thenApply(found -> new IndexerMessages.Searched(found, workers.loadOf(asker.token()), lagMillis.get()));
     }
 
     public CompletableFuture<IndexerMessages.LookedUp> lookUp(

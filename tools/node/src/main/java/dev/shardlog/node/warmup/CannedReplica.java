@@ -39,7 +39,7 @@ final class CannedReplica {
                 survey -> completedFuture(new IndexerMessages.Surveyed(STATISTICS, Load.IDLE)));
         network.serve(
                 IndexerMessages.SearchPartitions.class,
-                asked -> completedFuture(new IndexerMessages.Searched(find(asked.search()), Load.IDLE)));
+                asked -> completedFuture(new IndexerMessages.Searched(find(asked.search()), Load.IDLE, 0)));
         network.serve(IndexerMessages.GetOutcomes.class, asked -> {
             int writes = asked.partitions().stream()
                     .mapToInt(places -> places.shards().length)

@@ -1,0 +1,49 @@
+package dev.shardlog.indexer.search;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.indexer.log.LogSource;
+import dev.shardlog.indexer.replica.Replica;
+import dev.shardlog.query.routing.Access;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** How far a search may be out of date: it reflects every write that was acknowledged this long before it began. */
+final class Staleness {
+    private Staleness() {}
+
+    static long millisOf(List<Replica> replicas) {
+        long millis = 0;
+        for (Replica replica : replicas) {
+            millis = Math.max(millis, replica.lag().stalenessMillis());
+        }
+        return millis;
+    }
+
+    /** Completes with the staleness, after bringing it down to {@code mostMillis} where that takes only a moment. */
+    static CompletableFuture<Long> reduceTo(long mostMillis, List<Replica> replicas, LogSource log) {
+        long millis = millisOf(replicas);
+        return millis <= mostMillis
+                ? completedFuture(millis)
+                : Futures.all(replicas.stream().map(replica -> reduceOne(mostMillis, replica, log)).toList())
+                        .thenApply(Collections::max);
+    }
+
+    private static CompletableFuture<Long> reduceOne(long mostMillis, Replica replica, LogSource log) {
+        long millis = replica.lag().stalenessMillis();
+        if (millis <= mostMillis || replica.lag().isLagging()) {
+            return completedFuture(millis);
+        }
+        List<Integer> shards = replica.partition().shards();
+        return log.tails(shards)
+                .thenCompose(tails -> replica.awaitSearchable(shards.stream().mapToLong(shard -> Access.tailIn(tails, shard)).toArray()))
+                .thenApply(reached -> 0L)
+                .exceptionally(error -> {
+                    var _ = Failure.of(error);
+                    return millis;
+                });
+    }
+}
