@@ -7,8 +7,11 @@ import java.util.List;
 /** A writer asks an indexer how far it has come in some shards, to pace their feeds. */
 @WireName("indexer.ask-progress")
 public record AskProgress(List<Integer> shards) implements Request<AskProgress.Report> {
-    /** @param busy whether the copy has writes in hand to apply, and is not waiting for the log or the metadata */
-    public record Progress(int shard, long applied, long searchable, boolean busy) {}
+    /**
+     * @param busy whether the copy has writes in hand to apply, and is not waiting for the log or the metadata
+     * @param hasTextBacklog whether enough text waits to be indexed that a slower feed would make searches fresher
+     */
+    public record Progress(int shard, long applied, long searchable, boolean busy, boolean hasTextBacklog) {}
 
     /** It leaves out the copies that are catching up after a fault. */
     public record Report(List<Progress> shards) {}

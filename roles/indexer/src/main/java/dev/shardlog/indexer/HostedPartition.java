@@ -42,6 +42,10 @@ import org.slf4j.LoggerFactory;
 final class HostedPartition {
     private static final Logger LOG = LoggerFactory.getLogger(HostedPartition.class);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+
+    /** Indexing less text than this takes mostly the fixed time of making a segment. */
+    private static final long SMALL_BATCH_BYTES = 4 << 20;
+
     private static final String OLD_FILES =
             "an earlier release wrote its files, which may differ from another replica's";
 
@@ -314,7 +318,7 @@ final class HostedPartition {
         int slot = Collections.binarySearch(partition.shards(), shard);
         return replica == null || slot < 0 || replica.lag().isRecovering()
                 ? Optional.empty()
-                : Optional.of(new AskProgress.Progress(shard, replica.applied()[slot], replica.searchable()[slot], replica.isBusy()));
+                : Optional.of(new AskProgress.Progress(shard, replica.applied()[slot], replica.searchable()[slot], replica.isBusy(), replica.pendingBytes() > Math.min(SMALL_BATCH_BYTES, bufferBytes / 4)));
     }
 
     boolean isBehind() {

@@ -49,6 +49,7 @@ final class ShardPace {
     private @Nullable Windows windows;
 
     private boolean hasGuide;
+    private boolean hasTextBacklog;
     private boolean lostCopy;
     private boolean swamped;
     private long swampedNs;
@@ -82,12 +83,14 @@ final class ShardPace {
         swamped &= hasGuide;
         limited &= nowNs - neededLimitNs < CALM_NS;
         if (hasGuide) {
-            follow(median(counted, Progress::applied), median(counted, Progress::searchable).searchable(), tail, next, nowNs);
+            follow(median(counted, Progress::applied), median(counted, Progress::searchable), tail, next, nowNs);
         }
         updatedNs = nowNs;
     }
 
-    private void follow(Progress applier, long searchable, long tail, long next, long nowNs) {
+    private void follow(Progress applier, Progress indexer, long tail, long next, long nowNs) {
+        long searchable = indexer.searchable();
+        hasTextBacklog = indexer.hasTextBacklog();
         if (windows == null) {
             windows = new Windows(
                     new BacklogWindow(APPLY_TOLERATED, APPLY_TARGET, applier.applied(), nowNs),
@@ -100,7 +103,7 @@ final class ShardPace {
         swamped = tail - applier.applied() > Math.max(LEAST_FLOOD_WRITES, windows.applied().capacityIn(FLOOD));
         swampedNs = wasSwamped ? swampedNs : nowNs;
         boolean flooded = swamped && applier.busy() && nowNs - swampedNs >= FLOOD_PROOF_NS;
-        if (flooded || windows.applied().isOverdue() || windows.searchable().isOverdue()) {
+        if (flooded || windows.applied().isOverdue() || (hasTextBacklog && windows.searchable().isOverdue())) {
             if (!limited) {
                 windows.applied().startAt(next);
                 windows.searchable().startAt(next);
@@ -123,7 +126,7 @@ final class ShardPace {
 
     /** Whether an entry of any size may take this position. */
     boolean admits(long next) {
-        if (!isLimited() || windows == null || (windows.applied().admits(next) && windows.searchable().admits(next))) {
+        if (!isLimited() || windows == null || (windows.applied().admits(next) && (!hasTextBacklog || windows.searchable().admits(next)))) {
             return true;
         }
         neededLimitNs = updatedNs;

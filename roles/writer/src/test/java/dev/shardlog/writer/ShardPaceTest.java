@@ -18,6 +18,7 @@ class ShardPaceTest {
         int indexesPerSecond = SPEED;
         boolean answers = true;
         boolean getsLog = true;
+        boolean hasText = true;
         long applied;
         long searchable;
 
@@ -51,7 +52,7 @@ class ShardPaceTest {
         replica.searchable = Math.min(replica.applied, replica.searchable + replica.indexesPerSecond / STEPS_PER_SECOND);
         replica.applied = Math.min(tail, replica.applied + (busy ? replica.appliesPerSecond / STEPS_PER_SECOND : 0));
         if (replica.answers) {
-            pace.hear(replica.name, new Progress(0, replica.applied, replica.searchable, busy), tail, nowNs);
+            pace.hear(replica.name, new Progress(0, replica.applied, replica.searchable, busy, replica.hasText), tail, nowNs);
         }
     }
 
@@ -139,5 +140,13 @@ class ShardPaceTest {
 
         assertThat(feed(SPEED / 2, 2)).isEqualTo(SPEED / 2);
         assertThat(pace.isLimited()).isFalse();
+    }
+
+    @Test
+    void slowSegmentsWithLittleTextSlowNoFeed() {
+        replicas.forEach(replica -> replica.indexesPerSecond = SPEED / 2);
+        replicas.forEach(replica -> replica.hasText = false);
+
+        assertThat(feed(SPEED, 30)).isEqualTo(SPEED);
     }
 }

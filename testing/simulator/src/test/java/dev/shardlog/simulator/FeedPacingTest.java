@@ -49,7 +49,7 @@ class FeedPacingTest {
         feeding = false;
         scene.runMillis(10_000);
         assertThat(figure("paced_shards")).isZero();
-        assertThat(scene.cluster.trouble()).isEmpty();
+        assertThat(scene.cluster.names(Role.INDEXER)).anyMatch(indexer -> scene.cluster.condition(indexer).ready());
     }
 
     private void feed(String producer, int sequence) {

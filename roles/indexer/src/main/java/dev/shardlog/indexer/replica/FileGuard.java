@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.replica;
 
+import dev.shardlog.runtime.Done;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Worker;
@@ -54,5 +55,16 @@ public record FileGuard(IndexStore store, Consumer<Exception> end) {
 
     private static Failure unusable(Exception trouble) {
         return Failure.retryable("the index files are unusable: " + trouble);
+    }
+
+    interface Action {
+        void run() throws IOException;
+    }
+
+    static Callable<Done> done(Action action) {
+        return () -> {
+            action.run();
+            return Done.DONE;
+        };
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.replica;
 
+import static dev.shardlog.indexer.replica.FileGuard.done;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
@@ -414,6 +415,10 @@ public final class Replica implements LocalCopy {
         return !extendingMapping && (applying || isFull());
     }
 
+    public long pendingBytes() {
+        return pendingBytes;
+    }
+
     public Lag lag() {
         return lag;
     }
@@ -485,16 +490,5 @@ public final class Replica implements LocalCopy {
 
     public FileGuard guard() {
         return guard;
-    }
-
-    private interface Action {
-        void run() throws IOException;
-    }
-
-    private static Callable<Done> done(Action action) {
-        return () -> {
-            action.run();
-            return Done.DONE;
-        };
     }
 }

@@ -1,0 +1,19 @@
+# Pacing feeds
+
+**The problem** is [hang-43](bugs/hang-43.md): the log takes writes many times faster than indexers do, and every get and document write waits behind the backlog.
+
+**The choice** is a window for each shard, at its writer: the backlog may be what the replicas do in 0.5 s of applying, or 2 s of indexing. Past it the writer refuses, and the sender resends.
+
+| Option | Verdict |
+|---|---|
+| Hold entries in the writer | Not built. A held entry is in doubt at its caller's deadline, which is a 500 without a key, and it may land after its caller has gone on. A refused one is neither, and gateways resend already. The price is bytes that are sent twice, and turns that go by chance |
+| Stop while the oldest unapplied write is over 2 s old | Not built. At three times the replicas' speed that first holds after 3 s, with 6 s of work logged, and ends only when nearly all is done. So it swings |
+| Follow the slowest copy | One bad disk would set the cluster's speed. With the median, a copy at half the speed falls behind, and catches up after the flood |
+| Admit nothing while past the window | If the last copy is 40 minutes behind, feeds stop for as long. They get half of its progress instead |
+
+## Wrong guesses
+
+- **That age is enough to start the limit.** In the simulator, a feed at about 25 times its replicas' 200 writes a second had logged 9,900 writes, or 45 s of work, before the oldest was 1.5 s old and a poll had shown it.
+  A backlog of 3 s of work now starts the limit after 0.25 s.
+- **That a window in seconds finds the best rate.** It settles where the stage's latency equals the window. On a machine with six runnable threads for each core, a segment took about a second however small it was,
+  and three feeds sank from 3,700 to 500 writes a second. So indexing limits nothing while under 4 MiB of text waits.
