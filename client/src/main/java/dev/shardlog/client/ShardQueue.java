@@ -172,7 +172,12 @@ final class ShardQueue {
             case OVERLOADED ->
                 failed(attempt, new Failure(Failure.Kind.OVERLOADED, "shard " + shard + " is overloaded"));
             case PACED ->
-                failed(attempt, new Failure(Failure.Kind.OVERLOADED, "shard " + shard + " takes writes only as fast as its indexers can follow").as(PACED));
+                failed(
+                        attempt,
+                        new Failure(
+                                        Failure.Kind.OVERLOADED,
+                                        "shard " + shard + " takes writes only as fast as its indexers can follow")
+                                .as(PACED));
             case HELD ->
                 failed(
                         attempt,

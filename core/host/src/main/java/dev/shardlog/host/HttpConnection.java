@@ -242,7 +242,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private int limitFor(HttpRequest request, long bodyBytes) {
-        return bodyBytes <= limits.bodyBytes() ? limits.bodyBytes() : handler.largestBody(request.uri(), limits.bodyBytes());
+        return bodyBytes <= limits.bodyBytes()
+                ? limits.bodyBytes()
+                : handler.largestBody(request.uri(), limits.bodyBytes());
     }
 
     private @Nullable Reply refusalFor(HttpRequest request, long bodyBytes) {

@@ -24,8 +24,7 @@ public final class WriteRules {
     /** For a parser that has read this many writes of a request, and finds another. */
     public static void checkRoomForMore(int writes, int limit) {
         if (writes == limit) {
-            throw new Failure(
-                    Failure.Kind.TOO_LARGE, "a request has over " + limit + " writes, the limit");
+            throw new Failure(Failure.Kind.TOO_LARGE, "a request has over " + limit + " writes, the limit");
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.shardlog.query;
 
-import java.util.concurrent.atomic.LongAccumulator;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Write;
@@ -14,6 +13,7 @@ import dev.shardlog.runtime.Done;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
 /** One search's messages to one group of partitions, and what that has found. */

@@ -81,7 +81,8 @@ final class Rounds {
                 caller.parameters().token(),
                 caller.requestBytes(),
                 answerBytes(caller, groups),
-                caller.pin() == null ? null : caller.pin().lease(), caller.parameters().maxStalenessMillis());
+                caller.pin() == null ? null : caller.pin().lease(),
+                caller.parameters().maxStalenessMillis());
     }
 
     /** Takes a round to learn the statistics, if the search needs them and no one indexer has them all. */

@@ -1,6 +1,5 @@
 package dev.shardlog.query;
 
-import java.util.concurrent.atomic.LongAccumulator;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Names;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
 /** Admits searches, and chooses one replica of every partition for each. */
@@ -36,7 +36,8 @@ final class Scatter {
             SearchParameters parameters,
             SearchMemory.Reservation memory,
             long requestBytes,
-            PinClient.@Nullable Pin pin, LongAccumulator lagMillis) {}
+            PinClient.@Nullable Pin pin,
+            LongAccumulator lagMillis) {}
 
     private static final int MOST_TOKENS = 1024;
     private static final int MOST_CACHED_GROUPS = 64;

@@ -1,11 +1,11 @@
 package dev.shardlog.query;
 
-import dev.shardlog.query.model.TimeSpan;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Values;
+import dev.shardlog.query.model.TimeSpan;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
@@ -33,7 +33,8 @@ public record SearchParameters(Map<String, String> values, String token) {
     static final List<String> FOR_REPLICAS = joined(FOR_INDEXES, "max_staleness");
 
     /** Those after the first three tune how OpenSearch works, and change no answer. */
-    public static final List<String> FOR_ANY_SEARCH = joined(FOR_REPLICAS,
+    public static final List<String> FOR_ANY_SEARCH = joined(
+            FOR_REPLICAS,
             "search_type",
             "typed_keys",
             "rest_total_hits_as_int",

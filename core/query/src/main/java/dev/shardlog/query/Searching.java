@@ -1,7 +1,5 @@
 package dev.shardlog.query;
 
-import java.util.OptionalLong;
-import java.util.concurrent.atomic.LongAccumulator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -25,8 +23,10 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -187,9 +187,9 @@ public final class Searching {
                                         run.pin),
                                 startNs)
                         .thenCompose(found -> {
- found.lagMillis().ifPresent(result.caller().lagMillis()::accumulate);
- return offload.run(() -> inner.getKey().join(found));
-}));
+                            found.lagMillis().ifPresent(result.caller().lagMillis()::accumulate);
+                            return offload.run(() -> inner.getKey().join(found));
+                        }));
     }
 
     private CompletableFuture<SearchReply> word(Result result, List<IndexerMessages.Part> parts, long startNs) {
@@ -234,12 +234,16 @@ public final class Searching {
         }
 
         CompletableFuture<JsonReply> answer(Function<Result, CompletableFuture<JsonReply>> word) {
-            return start().thenCompose(result -> word.apply(result).thenApply(reply -> dated(reply, result.caller().lagMillis().get()))).whenComplete((reply, error) -> reserved.close());
+            return start().thenCompose(result -> word.apply(result)
+                            .thenApply(reply ->
+                                    dated(reply, result.caller().lagMillis().get())))
+                    .whenComplete((reply, error) -> reserved.close());
         }
 
         private JsonReply dated(JsonReply reply, long lagMillis) {
             if (lagMillis > parameters.maxStalenessMillis()) {
-                throw Failure.retryable("the answer may lack the writes of the last " + lagMillis + " ms, which is more than [max_staleness] allows");
+                throw Failure.retryable("the answer may lack the writes of the last " + lagMillis
+                        + " ms, which is more than [max_staleness] allows");
             }
             return new JsonReply(reply.status(), reply.json(), OptionalLong.of(lagMillis));
         }
@@ -300,7 +304,8 @@ public final class Searching {
                         return parse.apply(indexes, parameters.over(Json.read(body)), nowMillis, own);
                     })
                     .thenCompose(request -> {
-                        Scatter.Caller caller = new Scatter.Caller(parameters, own, own.bytes(), pin, new LongAccumulator(Math::max, 0));
+                        Scatter.Caller caller = new Scatter.Caller(
+                                parameters, own, own.bytes(), pin, new LongAccumulator(Math::max, 0));
                         Search search = request.search();
                         return scatter.search(state, search, caller)
                                 .exceptionallyCompose(error -> {

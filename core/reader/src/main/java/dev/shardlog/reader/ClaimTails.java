@@ -1,7 +1,7 @@
 package dev.shardlog.reader;
 
-import dev.shardlog.runtime.Address;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;

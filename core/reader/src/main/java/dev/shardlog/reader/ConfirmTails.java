@@ -8,7 +8,8 @@ import java.util.Map;
 
 /** Asks a writer for the tails of those shards that a linearizable read, begun after this arrives, says are its own. */
 @WireName("writer.confirm-tails")
-public record ConfirmTails(List<Integer> shards) implements Request<ConfirmTails.Tails>, WriterRead<ConfirmTails.Tails> {
+public record ConfirmTails(List<Integer> shards)
+        implements Request<ConfirmTails.Tails>, WriterRead<ConfirmTails.Tails> {
     /** By shard. */
     public record Tails(Map<Integer, Long> tails) {}
 

@@ -1,7 +1,7 @@
 package dev.shardlog.reader;
 
-import dev.shardlog.runtime.Address;
 import dev.shardlog.log.Mark;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;

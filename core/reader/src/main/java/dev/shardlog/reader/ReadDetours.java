@@ -8,7 +8,6 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.PeerHealth;
 import dev.shardlog.runtime.PeerHealth.Standing;
-import dev.shardlog.runtime.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

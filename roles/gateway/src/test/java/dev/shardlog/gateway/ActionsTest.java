@@ -1,7 +1,5 @@
 package dev.shardlog.gateway;
 
-import tools.jackson.databind.JsonNode;
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,11 +14,13 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** The document API up to the log. What applying does is tested with real indexers. */
 @Tag("slow")
@@ -194,9 +194,12 @@ class ActionsTest {
 
     @Test
     void bulksOfManySmallActionsTakeTurnsAtTheMemory() {
-        assertTakeTurns(1, "{\"index\":{\"_id\":\"a\"}}\n{}\n".repeat(2000), late -> assertThat(late.json().path("items").valueStream())
-                .hasSize(2000)
-                .allMatch(item -> item.at("/index/status").intValue() == 429));
+        assertTakeTurns(
+                1,
+                "{\"index\":{\"_id\":\"a\"}}\n{}\n".repeat(2000),
+                late -> assertThat(late.json().path("items").valueStream())
+                        .hasSize(2000)
+                        .allMatch(item -> item.at("/index/status").intValue() == 429));
     }
 
     @Test
@@ -226,7 +229,8 @@ class ActionsTest {
             cluster.appendsMayLand = true;
         });
 
-        JsonNode answer = served.send("POST", "/things/_bulk?timeout=60s", LARGE_ACTION.repeat(500)).json();
+        JsonNode answer = served.send("POST", "/things/_bulk?timeout=60s", LARGE_ACTION.repeat(500))
+                .json();
 
         assertThat(answer.at("/items/0/index/status").intValue()).isEqualTo(500);
         assertThat(answer.at("/items/499/index/status").intValue()).isEqualTo(429);
@@ -235,7 +239,10 @@ class ActionsTest {
 
     @Test
     void soDoUpdatesThatReturnTheirSource() {
-        assertTakeTurns(2, "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{},\"_source\":true}\n", late -> late.isRefusal(429, "fill the memory"));
+        assertTakeTurns(
+                2,
+                "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{},\"_source\":true}\n",
+                late -> late.isRefusal(429, "fill the memory"));
     }
 
     private static void assertTakeTurns(int fitting, String bulk, Consumer<Served.Answer> assertRefused) {
@@ -252,7 +259,11 @@ class ActionsTest {
             small.change(cluster -> cluster.holdAppends = false);
 
             CompletableFuture<Served.Answer> patient = small.start(
-                    "POST", "/things/_bulk?timeout=60s", bulk.getBytes(UTF_8), "Authorization", "Bearer " + Served.TOKEN);
+                    "POST",
+                    "/things/_bulk?timeout=60s",
+                    bulk.getBytes(UTF_8),
+                    "Authorization",
+                    "Bearer " + Served.TOKEN);
             assertRefused.accept(small.send("POST", "/things/_bulk?timeout=100ms", bulk));
             assertThat(patient).isNotDone();
 

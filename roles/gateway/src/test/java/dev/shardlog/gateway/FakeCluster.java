@@ -1,7 +1,5 @@
 package dev.shardlog.gateway;
 
-import dev.shardlog.documents.writes.Outcome;
-import java.util.Collections;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.Appended;
@@ -18,6 +16,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.status.Preflight;
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.Excerpt;
 import dev.shardlog.log.Chain;
@@ -46,6 +45,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -381,7 +381,9 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout, Consumer<R> earlyParts) {
         if (tellsOutcomes && request instanceof IndexerMessages.GetOutcomes asked) {
-            int count = asked.partitions().stream().mapToInt(places -> places.shards().length).sum();
+            int count = asked.partitions().stream()
+                    .mapToInt(places -> places.shards().length)
+                    .sum();
             return (CompletableFuture<R>) completedFuture(new IndexerMessages.Outcomes(
                     Outcome.encode(Collections.nCopies(count, Outcome.refused(Outcome.Kind.CONFLICT, "outdated")))));
         }

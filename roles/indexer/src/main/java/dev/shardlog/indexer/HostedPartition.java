@@ -1,8 +1,5 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.reader.AskProgress;
-import java.util.Collections;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ArchiveState;
@@ -22,14 +19,17 @@ import dev.shardlog.indexer.snapshot.Lineage;
 import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.indexer.upkeep.SnapshotScrubber;
 import dev.shardlog.indexer.upkeep.Snapshots;
+import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -318,7 +318,12 @@ final class HostedPartition {
         int slot = Collections.binarySearch(partition.shards(), shard);
         return replica == null || slot < 0 || replica.lag().isRecovering()
                 ? Optional.empty()
-                : Optional.of(new AskProgress.Progress(shard, replica.applied()[slot], replica.searchable()[slot], replica.isBusy(), replica.pendingBytes() > Math.min(SMALL_BATCH_BYTES, bufferBytes / 4)));
+                : Optional.of(new AskProgress.Progress(
+                        shard,
+                        replica.applied()[slot],
+                        replica.searchable()[slot],
+                        replica.isBusy(),
+                        replica.pendingBytes() > Math.min(SMALL_BATCH_BYTES, bufferBytes / 4)));
     }
 
     boolean isBehind() {

@@ -1,6 +1,5 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.reader.AskProgress;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Layout;
@@ -8,6 +7,7 @@ import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.indexer.resources.IndexerContext;
+import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;

@@ -1,6 +1,5 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.reader.AskProgress;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
@@ -28,6 +27,7 @@ import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.reader.AskApplied;
+import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -142,7 +142,9 @@ public final class Indexer {
         network.serve(
                 IndexerMessages.LookUpWords.class,
                 asked -> searches.lookUp(asked, () -> searchable(asked.targets(), asked.evenIfLagging())));
-        network.serve(AskProgress.class, asked -> CompletableFuture.completedFuture(hosted.progress(warm ? asked.shards() : List.of())));
+        network.serve(
+                AskProgress.class,
+                asked -> CompletableFuture.completedFuture(hosted.progress(warm ? asked.shards() : List.of())));
         network.serve(AskApplied.class, asked -> CompletableFuture.completedFuture(hosted.applied(asked.shard())));
         // An outcome may rest on a field that the asking gateway has not heard of yet.
         ArchiveWaits archive = new ArchiveWaits(loop, metadata);

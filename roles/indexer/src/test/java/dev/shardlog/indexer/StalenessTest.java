@@ -39,9 +39,11 @@ class StalenessTest {
 
         assertThatThrownBy(() -> rig.await(count(Map.of("max_staleness", "5s"))))
                 .hasMessageContaining("[max_staleness]")
-                .isInstanceOfSatisfying(Failure.class, it -> assertThat(it.kind()).isEqualTo(Failure.Kind.RETRYABLE));
+                .isInstanceOfSatisfying(
+                        Failure.class, it -> assertThat(it.kind()).isEqualTo(Failure.Kind.RETRYABLE));
         assertThat(Duration.ofNanos(rig.world.nowNs() - startNs)).isLessThan(Duration.ofSeconds(1));
-        assertThat(rig.world.await(count(Map.of("max_staleness", "10s"))).status()).isEqualTo(200);
+        assertThat(rig.world.await(count(Map.of("max_staleness", "10s"))).status())
+                .isEqualTo(200);
     }
 
     @Test
@@ -49,13 +51,17 @@ class StalenessTest {
         for (int n = 1; n <= 10; n++) {
             rig.append(Write.upsert("shop", "id-" + n, "{}"));
 
-            assertThat(rig.await(count(Map.of("max_staleness", "0"))).get("count").intValue()).isEqualTo(n);
+            assertThat(rig.await(count(Map.of("max_staleness", "0")))
+                            .get("count")
+                            .intValue())
+                    .isEqualTo(n);
         }
     }
 
     @Test
     void aLimitThatIsNoTimeIsRefusedByName() {
-        assertThatThrownBy(() -> rig.await(count(Map.of("max_staleness", "soon")))).hasMessageContaining("[max_staleness] must be a time");
+        assertThatThrownBy(() -> rig.await(count(Map.of("max_staleness", "soon"))))
+                .hasMessageContaining("[max_staleness] must be a time");
     }
 
     private void cutOnePairForSixSeconds() {

@@ -1,9 +1,5 @@
 package dev.shardlog.writer;
 
-import dev.shardlog.runtime.Request;
-import dev.shardlog.reader.ConfirmTails;
-import dev.shardlog.reader.ClaimTails;
-import dev.shardlog.reader.Fetch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Member;
@@ -11,9 +7,13 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Detour;
+import dev.shardlog.reader.ClaimTails;
+import dev.shardlog.reader.ConfirmTails;
+import dev.shardlog.reader.Fetch;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -37,18 +37,10 @@ final class DetourServer {
 
     void serve() {
         network.serveInParts(Detour.class, this::pass);
-        network.serve(
-                Detour.ForAliases.class,
-                detour -> ask(detour.to(), detour.lookup()));
-        network.serve(
-                Detour.ForLastEntries.class,
-                detour -> ask(detour.to(), detour.question()));
-        network.serve(
-                Detour.ForHold.class,
-                detour -> ask(detour.to(), detour.hold()));
-        network.serve(
-                Detour.ForRelease.class,
-                detour -> ask(detour.to(), detour.release()));
+        network.serve(Detour.ForAliases.class, detour -> ask(detour.to(), detour.lookup()));
+        network.serve(Detour.ForLastEntries.class, detour -> ask(detour.to(), detour.question()));
+        network.serve(Detour.ForHold.class, detour -> ask(detour.to(), detour.hold()));
+        network.serve(Detour.ForRelease.class, detour -> ask(detour.to(), detour.release()));
         network.serve(Fetch.Detour.class, detour -> ask(detour.to(), detour.read()));
         network.serve(ClaimTails.Detour.class, detour -> ask(detour.to(), detour.read()));
         network.serve(ConfirmTails.Detour.class, detour -> ask(detour.to(), detour.read()));

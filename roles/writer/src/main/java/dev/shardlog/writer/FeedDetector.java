@@ -33,11 +33,13 @@ final class FeedDetector {
         for (Entry entry : entries) {
             // The window counts a pipeline's unanswered entries, of at least a write each.
             Sender sender = Sender.of(entry);
-            if (writes.merge(sender, (long) entry.count(), Long::sum) > MOST_SMALL_WRITES || entry.window() > MOST_SMALL_WRITES) {
+            if (writes.merge(sender, (long) entry.count(), Long::sum) > MOST_SMALL_WRITES
+                    || entry.window() > MOST_SMALL_WRITES) {
                 feeds.putLast(sender, nowNs);
             }
         }
-        while (feeds.size() > MOST_FEEDS || (!feeds.isEmpty() && nowNs - feeds.firstEntry().getValue() > MEMORY_NS)) {
+        while (feeds.size() > MOST_FEEDS
+                || (!feeds.isEmpty() && nowNs - feeds.firstEntry().getValue() > MEMORY_NS)) {
             feeds.pollFirstEntry();
         }
     }

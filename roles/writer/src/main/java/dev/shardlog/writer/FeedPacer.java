@@ -76,7 +76,9 @@ final class FeedPacer {
                 limitedShards += shard.pace.isLimited() ? 1 : 0;
                 soon |= shard.pace.needsNews();
                 for (String indexer : state.layout().replicasOf(shard.number)) {
-                    tailsByIndexer.computeIfAbsent(indexer, name -> new TreeMap<>()).put(shard.number, log.tail());
+                    tailsByIndexer
+                            .computeIfAbsent(indexer, name -> new TreeMap<>())
+                            .put(shard.number, log.tail());
                 }
             }
         }

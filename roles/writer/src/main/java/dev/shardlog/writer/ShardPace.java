@@ -62,21 +62,25 @@ final class ShardPace {
     void hear(String indexer, Progress progress, long tail, long nowNs) {
         Copy last = copies.getOrDefault(indexer, new Copy(progress, nowNs, nowNs, nowNs));
         boolean applies = progress.applied() != last.progress().applied();
-        boolean moved = applies || progress.searchable() != last.progress().searchable() || progress.searchable() >= tail;
+        boolean moved =
+                applies || progress.searchable() != last.progress().searchable() || progress.searchable() >= tail;
         boolean fed = applies || progress.busy() || progress.applied() >= tail;
         copies.put(indexer, new Copy(progress, nowNs, moved ? nowNs : last.movedNs(), fed ? nowNs : last.fedNs()));
     }
 
     /** Whether there is nothing to ask the replicas until the shard gets another write. */
     boolean isIdle(long tail) {
-        return !limited && !copies.isEmpty() && copies.values().stream().allMatch(copy -> copy.progress().searchable() >= tail);
+        return !limited
+                && !copies.isEmpty()
+                && copies.values().stream().allMatch(copy -> copy.progress().searchable() >= tail);
     }
 
     /** The positions are as for {@link BacklogWindow#update}. */
     void update(long tail, long next, long nowNs) {
         lostCopy = copies.values().removeIf(copy -> nowNs - copy.heardNs() > SILENT_NS);
         List<Progress> counted = copies.values().stream()
-                .filter(copy -> copy.heardNs() - copy.fedNs() < STARVED_NS && copy.heardNs() - copy.movedNs() < STUCK_NS)
+                .filter(copy ->
+                        copy.heardNs() - copy.fedNs() < STARVED_NS && copy.heardNs() - copy.movedNs() < STUCK_NS)
                 .map(Copy::progress)
                 .toList();
         hasGuide = !counted.isEmpty();
@@ -100,10 +104,13 @@ final class ShardPace {
         windows.applied().update(applier.applied(), applier.busy(), tail, next, nowNs);
         windows.searchable().update(searchable, true, tail, next, nowNs);
         boolean wasSwamped = swamped;
-        swamped = tail - applier.applied() > Math.max(LEAST_FLOOD_WRITES, windows.applied().capacityIn(FLOOD));
+        swamped = tail - applier.applied()
+                > Math.max(LEAST_FLOOD_WRITES, windows.applied().capacityIn(FLOOD));
         swampedNs = wasSwamped ? swampedNs : nowNs;
         boolean flooded = swamped && applier.busy() && nowNs - swampedNs >= FLOOD_PROOF_NS;
-        if (flooded || windows.applied().isOverdue() || (hasTextBacklog && windows.searchable().isOverdue())) {
+        if (flooded
+                || windows.applied().isOverdue()
+                || (hasTextBacklog && windows.searchable().isOverdue())) {
             if (!limited) {
                 windows.applied().startAt(next);
                 windows.searchable().startAt(next);
@@ -111,7 +118,8 @@ final class ShardPace {
             limited = true;
             neededLimitNs = nowNs;
         }
-        double perSecond = Math.max(LEAST_RESERVE_PER_SECOND, RESERVE_SHARE * windows.searchable().writesPerSecond());
+        double perSecond = Math.max(
+                LEAST_RESERVE_PER_SECOND, RESERVE_SHARE * windows.searchable().writesPerSecond());
         reserve = Math.min(perSecond, reserve + perSecond * (double) (nowNs - updatedNs) / 1e9);
     }
 
@@ -126,7 +134,10 @@ final class ShardPace {
 
     /** Whether an entry of any size may take this position. */
     boolean admits(long next) {
-        if (!isLimited() || windows == null || (windows.applied().admits(next) && (!hasTextBacklog || windows.searchable().admits(next)))) {
+        if (!isLimited()
+                || windows == null
+                || (windows.applied().admits(next)
+                        && (!hasTextBacklog || windows.searchable().admits(next)))) {
             return true;
         }
         neededLimitNs = updatedNs;
@@ -142,6 +153,9 @@ final class ShardPace {
 
     /** The slowest of the faster half. */
     private static Progress median(List<Progress> copies, ToLongFunction<Progress> position) {
-        return copies.stream().sorted(Comparator.comparingLong(position)).toList().get(copies.size() / 2);
+        return copies.stream()
+                .sorted(Comparator.comparingLong(position))
+                .toList()
+                .get(copies.size() / 2);
     }
 }

@@ -49,10 +49,15 @@ class ShardPaceTest {
 
     private void work(Replica replica) {
         boolean busy = replica.getsLog && replica.applied < tail;
-        replica.searchable = Math.min(replica.applied, replica.searchable + replica.indexesPerSecond / STEPS_PER_SECOND);
+        replica.searchable =
+                Math.min(replica.applied, replica.searchable + replica.indexesPerSecond / STEPS_PER_SECOND);
         replica.applied = Math.min(tail, replica.applied + (busy ? replica.appliesPerSecond / STEPS_PER_SECOND : 0));
         if (replica.answers) {
-            pace.hear(replica.name, new Progress(0, replica.applied, replica.searchable, busy, replica.hasText), tail, nowNs);
+            pace.hear(
+                    replica.name,
+                    new Progress(0, replica.applied, replica.searchable, busy, replica.hasText),
+                    tail,
+                    nowNs);
         }
     }
 

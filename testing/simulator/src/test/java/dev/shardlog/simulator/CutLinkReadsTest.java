@@ -1,12 +1,12 @@
 package dev.shardlog.simulator;
 
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,7 +33,10 @@ class CutLinkReadsTest {
             http.await("PUT /shop/_doc/" + id + "?refresh=true", "{}");
         }
 
-        NetworkPartition.of(wholeZones ? cluster.zone(from) : List.of(from), wholeZones ? cluster.zone(to) : List.of(to), bothWays)
+        NetworkPartition.of(
+                        wholeZones ? cluster.zone(from) : List.of(from),
+                        wholeZones ? cluster.zone(to) : List.of(to),
+                        bothWays)
                 .impose(cluster);
         scene.runMillis(2000);
 

@@ -1,6 +1,5 @@
 package dev.shardlog.simulator;
 
-import org.junit.jupiter.api.Tag;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A feed sends as fast as it is answered, to indexers whose every task is slow. */
@@ -49,7 +49,8 @@ class FeedPacingTest {
         feeding = false;
         scene.runMillis(10_000);
         assertThat(figure("paced_shards")).isZero();
-        assertThat(scene.cluster.names(Role.INDEXER)).anyMatch(indexer -> scene.cluster.condition(indexer).ready());
+        assertThat(scene.cluster.names(Role.INDEXER))
+                .anyMatch(indexer -> scene.cluster.condition(indexer).ready());
     }
 
     private void feed(String producer, int sequence) {
@@ -68,7 +69,8 @@ class FeedPacingTest {
 
     private static String request(String producer, int sequence, int writes) {
         String list = IntStream.range(0, writes)
-                .mapToObj(id -> "{\"op\":\"upsert\",\"id\":\"%d\",\"doc\":{\"text\":\"%s\"}}".formatted(id, (sequence + " ").repeat(400)))
+                .mapToObj(id -> "{\"op\":\"upsert\",\"id\":\"%d\",\"doc\":{\"text\":\"%s\"}}"
+                        .formatted(id, (sequence + " ").repeat(400)))
                 .collect(joining(","));
         return "{\"producer\":\"%s\",\"sequence\":%d,\"writes\":[%s]}".formatted(producer, sequence, list);
     }

@@ -84,7 +84,12 @@ public final class IndexerMessages {
      * @param lease names the pinned views to search, in place of the newest
      * @param maxStalenessMillis the most {@link Searched#lagMillis} that the caller takes
      */
-    public record Asker(String token, long requestBytes, long answerBytes, PinMessages.@Nullable Lease lease, long maxStalenessMillis) {
+    public record Asker(
+            String token,
+            long requestBytes,
+            long answerBytes,
+            PinMessages.@Nullable Lease lease,
+            long maxStalenessMillis) {
         public Asker(String token, long requestBytes, long answerBytes) {
             this(token, requestBytes, answerBytes, null, Long.MAX_VALUE);
         }

@@ -1,7 +1,7 @@
 package dev.shardlog.query.messages;
 
-import java.util.OptionalLong;
 import dev.shardlog.documents.values.Json;
+import java.util.OptionalLong;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -1,12 +1,8 @@
 package dev.shardlog.gateway.documents;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongSupplier;
-import java.util.function.Function;
-import dev.shardlog.gateway.http.BulkLimits;
 import static dev.shardlog.gateway.http.Permission.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.cluster.ClusterState;
@@ -14,6 +10,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.Surveyor;
 import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.BulkLimits;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.http.StrictJson;
@@ -34,10 +31,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** OpenSearch's ways to write documents. */
@@ -122,7 +122,8 @@ public final class ActionEndpoints {
                     : Failure.invalid("request body is required").as("parse_exception");
         }
         return write(
-                call, termsOf(call),
+                call,
+                termsOf(call),
                 () -> {
                     StrictJson.checkUtf8(body);
                     return List.of(Action.of(verb, call.variable("index"), call.optional("id"), call.query(), body));
@@ -155,11 +156,17 @@ public final class ActionEndpoints {
                 refusal -> terms.key() != null
                         ? failedFuture(refusal)
                         : offload.run(() -> DocumentJson.refusedBulk(
-                                taker -> BulkBody.forEach(call.body(), index, mostActions, taker), refusal, tookMillis.getAsLong())));
+                                taker -> BulkBody.forEach(call.body(), index, mostActions, taker),
+                                refusal,
+                                tookMillis.getAsLong())));
     }
 
     private CompletableFuture<Reply> withRoomFor(
-            IntSupplier lines, ApiCall call, Terms terms, Supplier<CompletableFuture<Reply>> answer, Function<Failure, CompletableFuture<Reply>> refused) {
+            IntSupplier lines,
+            ApiCall call,
+            Terms terms,
+            Supplier<CompletableFuture<Reply>> answer,
+            Function<Failure, CompletableFuture<Reply>> refused) {
         return offload.run(call.body().length / 16, lines::getAsInt)
                 .thenCompose(count -> memory.forLines(count, terms.key() != null, terms.deadlineNs(), answer, refused));
     }
@@ -174,7 +181,12 @@ public final class ActionEndpoints {
 
     /** Tells a producer, which hears only that its writes are durable, which of them were not applied. */
     private CompletableFuture<Reply> rejections(ApiCall call) {
-        return withRoomFor(() -> call.body().length / LEAST_ACK_BYTES, call, termsOf(call), () -> findRejections(call), CompletableFuture::failedFuture);
+        return withRoomFor(
+                () -> call.body().length / LEAST_ACK_BYTES,
+                call,
+                termsOf(call),
+                () -> findRejections(call),
+                CompletableFuture::failedFuture);
     }
 
     private CompletableFuture<Reply> findRejections(ApiCall call) {
@@ -224,7 +236,10 @@ public final class ActionEndpoints {
     }
 
     private CompletableFuture<Reply> write(
-            ApiCall call, Terms terms, Supplier<List<Action>> parse, BiFunction<List<Item>, DocumentJson.Context, Reply> render) {
+            ApiCall call,
+            Terms terms,
+            Supplier<List<Action>> parse,
+            BiFunction<List<Item>, DocumentJson.Context, Reply> render) {
         String refresh = call.query().getOrDefault("refresh", "false");
         if (!List.of("", "true", "false", "wait_for").contains(refresh)) {
             throw Failure.invalid("'refresh' must be true, false or wait_for, not '" + refresh + "'");

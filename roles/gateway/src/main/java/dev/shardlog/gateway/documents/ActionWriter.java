@@ -130,7 +130,10 @@ final class ActionWriter {
         }
         List<Item> deletes = idleDeletes(request.items());
         return refuseWithoutIndex(state, deletes, request)
-                .thenCompose(ready -> BulkParts.logInTurn(request.items(), () -> request.deadlineNs() - loop.nowNs() > LEAST_TIME_FOR_PART.toNanos(), part -> logOwn(request.with(part))))
+                .thenCompose(ready -> BulkParts.logInTurn(
+                        request.items(),
+                        () -> request.deadlineNs() - loop.nowNs() > LEAST_TIME_FOR_PART.toNanos(),
+                        part -> logOwn(request.with(part))))
                 .thenCompose(logged -> findOutcomes(request))
                 .thenCompose(acks -> explainAbsence(deletes).thenApply(done -> acks));
     }

@@ -1,7 +1,7 @@
 package dev.shardlog.gateway.documents;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.function.Consumer;
+
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;

@@ -23,7 +23,8 @@ final class BulkParts {
      * @param hasTime whether another part may begin
      * @param log gives each item an ack or a failure, or fails without logging any
      */
-    static CompletableFuture<Done> logInTurn(List<Item> items, BooleanSupplier hasTime, Function<List<Item>, CompletableFuture<?>> log) {
+    static CompletableFuture<Done> logInTurn(
+            List<Item> items, BooleanSupplier hasTime, Function<List<Item>, CompletableFuture<?>> log) {
         List<Item> part = items.subList(0, fitting(items));
         List<Item> rest = items.subList(part.size(), items.size());
         return Done.now().thenCompose(ready -> log.apply(part)).thenCompose(logged -> {
@@ -31,8 +32,13 @@ final class BulkParts {
                 return Done.now();
             }
             // A later write must not overtake one that may still land, or that its sender will send again.
-            if (!hasTime.getAsBoolean() || part.stream().anyMatch(item -> item.failure != null && item.failure.isTransient())) {
-                return CompletableFuture.completedFuture(refuse(rest, new Failure(Failure.Kind.OVERLOADED, "the write is not in the log: those before it took too long")));
+            if (!hasTime.getAsBoolean()
+                    || part.stream().anyMatch(item -> item.failure != null && item.failure.isTransient())) {
+                return CompletableFuture.completedFuture(refuse(
+                        rest,
+                        new Failure(
+                                Failure.Kind.OVERLOADED,
+                                "the write is not in the log: those before it took too long")));
             }
             return logInTurn(rest, hasTime, log).exceptionally(error -> refuse(rest, Failure.of(error)));
         });

@@ -1,6 +1,5 @@
 package dev.shardlog.gateway.documents;
 
-import dev.shardlog.runtime.Failure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ApiError;
@@ -13,6 +12,7 @@ import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.model.SourceFiltering;
 import dev.shardlog.query.reads.DocumentClient;
+import dev.shardlog.runtime.Failure;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Locale;

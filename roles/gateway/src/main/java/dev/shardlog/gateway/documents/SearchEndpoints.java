@@ -1,6 +1,5 @@
 package dev.shardlog.gateway.documents;
 
-import java.util.concurrent.atomic.LongAccumulator;
 import static dev.shardlog.gateway.http.Permission.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -198,9 +198,9 @@ public final class SearchEndpoints {
             return searching
                     .search(item.indexes(), item.parameters(), item.body())
                     .thenApply(reply -> {
- reply.lagMillis().ifPresent(lagMillis::accumulate);
- return withStatus(reply.json());
-})
+                        reply.lagMillis().ifPresent(lagMillis::accumulate);
+                        return withStatus(reply.json());
+                    })
                     .exceptionally(error ->
                             Replies.error(Bugs.contain("a search", error)).body())
                     .thenCompose(answer -> {
@@ -231,7 +231,8 @@ public final class SearchEndpoints {
             for (int i = 0; i < answers.length; i++) {
                 json.put((byte) (i == 0 ? '[' : ',')).put(answers[i]);
             }
-            return Replies.withLag(Replies.json(200, json.put((byte) ']').put((byte) '}').array()), lagMillis.get());
+            return Replies.withLag(
+                    Replies.json(200, json.put((byte) ']').put((byte) '}').array()), lagMillis.get());
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.shardlog.gateway.documents;
 
-import java.util.function.Function;
 import dev.shardlog.gateway.http.BulkLimits;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.reads.DocumentClient;
@@ -10,6 +9,7 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.MemoryQueue;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** What the open requests of the document API take beside their bodies, whose bytes say little of it. It lives on the loop. */
@@ -37,7 +37,11 @@ final class WriteMemory {
 
     /** @param refused answers in place of {@code request} if that does not get its turn in time */
     <T> CompletableFuture<T> forLines(
-            int lines, boolean keyed, long deadlineNs, Supplier<CompletableFuture<T>> request, Function<Failure, CompletableFuture<T>> refused) {
+            int lines,
+            boolean keyed,
+            long deadlineNs,
+            Supplier<CompletableFuture<T>> request,
+            Function<Failure, CompletableFuture<T>> refused) {
         long bytes = lines <= FREE_LINES ? 0 : (long) HEAP_PER_LINE * Math.min(lines, 2 * BulkLimits.ACTIONS);
         return inTurn(actions.take(bytes), deadlineNs, request, () -> refused.apply(refusal(keyed, "writes")));
     }
@@ -55,7 +59,10 @@ final class WriteMemory {
     }
 
     private <T> CompletableFuture<T> inTurn(
-            CompletableFuture<MemoryQueue.Grant> turn, long deadlineNs, Supplier<CompletableFuture<T>> request, Supplier<CompletableFuture<T>> late) {
+            CompletableFuture<MemoryQueue.Grant> turn,
+            long deadlineNs,
+            Supplier<CompletableFuture<T>> request,
+            Supplier<CompletableFuture<T>> late) {
         if (turn.isDone()) {
             return turn.thenCompose(room -> holding(room, request));
         }

@@ -26,7 +26,9 @@ public final class Replies {
     public static CompletableFuture<Reply> of(CompletableFuture<JsonReply> answer) {
         return answer.thenApply(reply -> {
             Reply plain = json(reply.status(), reply.json());
-            return reply.lagMillis().isPresent() ? withLag(plain, reply.lagMillis().getAsLong()) : plain;
+            return reply.lagMillis().isPresent()
+                    ? withLag(plain, reply.lagMillis().getAsLong())
+                    : plain;
         });
     }
 

@@ -1,8 +1,8 @@
 package dev.shardlog.gateway.log;
 
-import dev.shardlog.protocol.Limits;
 import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.gateway.http.StrictJson;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;

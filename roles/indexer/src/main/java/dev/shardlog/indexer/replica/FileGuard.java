@@ -1,7 +1,7 @@
 package dev.shardlog.indexer.replica;
 
-import dev.shardlog.runtime.Done;
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package dev.shardlog.indexer.replica;
 
 import static dev.shardlog.indexer.replica.FileGuard.done;
+
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
@@ -32,7 +33,6 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Printable;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;

@@ -2,7 +2,6 @@ package dev.shardlog.indexer.search;
 
 import dev.shardlog.index.analysis.Recipes;
 import dev.shardlog.index.analysis.TokenLister;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SegmentWorkers;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.FuzzyTermsEnum;
@@ -121,17 +121,23 @@ public final class Searches {
         IndexerMessages.Asker asker = asked.asker();
         // It is taken before the views, which can only be newer.
         AtomicLong lagMillis = new AtomicLong(
-                asker.lease() == null ? 0 : pins.use(asker.token(), asker.lease()).lagMillisAt(around.loop().nowNs()));
+                asker.lease() == null
+                        ? 0
+                        : pins.use(asker.token(), asker.lease())
+                                .lagMillisAt(around.loop().nowNs()));
         return run(
                         asker,
                         asked.targets(),
-                        () -> replicas.get().thenCompose(ready -> Staleness.reduceTo(asker.maxStalenessMillis(), ready, around.log())
-                                .thenApply(millis -> {
-                                    lagMillis.set(millis);
-                                    return ready;
-                                })),
+                        () -> replicas.get()
+                                .thenCompose(
+                                        ready -> Staleness.reduceTo(asker.maxStalenessMillis(), ready, around.log())
+                                                .thenApply(millis -> {
+                                                    lagMillis.set(millis);
+                                                    return ready;
+                                                })),
                         (views, budget) -> finder.search(views, updated(asked.search()), asked.statistics(), budget))
-                .thenApply(found -> new IndexerMessages.Searched(found, workers.loadOf(asker.token()), lagMillis.get()));
+                .thenApply(
+                        found -> new IndexerMessages.Searched(found, workers.loadOf(asker.token()), lagMillis.get()));
     }
 
     public CompletableFuture<IndexerMessages.LookedUp> lookUp(

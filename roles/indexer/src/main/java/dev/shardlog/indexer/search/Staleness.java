@@ -28,7 +28,9 @@ final class Staleness {
         long millis = millisOf(replicas);
         return millis <= mostMillis
                 ? completedFuture(millis)
-                : Futures.all(replicas.stream().map(replica -> reduceOne(mostMillis, replica, log)).toList())
+                : Futures.all(replicas.stream()
+                                .map(replica -> reduceOne(mostMillis, replica, log))
+                                .toList())
                         .thenApply(Collections::max);
     }
 
@@ -39,7 +41,9 @@ final class Staleness {
         }
         List<Integer> shards = replica.partition().shards();
         return log.tails(shards)
-                .thenCompose(tails -> replica.awaitSearchable(shards.stream().mapToLong(shard -> Access.tailIn(tails, shard)).toArray()))
+                .thenCompose(tails -> replica.awaitSearchable(shards.stream()
+                        .mapToLong(shard -> Access.tailIn(tails, shard))
+                        .toArray()))
                 .thenApply(reached -> 0L)
                 .exceptionally(error -> {
                     var _ = Failure.of(error);

@@ -15,6 +15,8 @@ import dev.shardlog.query.messages.Load;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
+import dev.shardlog.reader.AskProgress;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Network;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +33,8 @@ final class CannedReplica {
     private CannedReplica() {}
 
     static void serveOn(Network network) {
+        network.serve(IndexerMessages.AwaitSearchable.class, asked -> Done.now());
+        network.serve(AskProgress.class, asked -> completedFuture(new AskProgress.Report(List.of())));
         network.serve(
                 IndexerMessages.GetDocument.class,
                 get -> completedFuture(new IndexerMessages.Found(true, DOCUMENT, get.tail())));
