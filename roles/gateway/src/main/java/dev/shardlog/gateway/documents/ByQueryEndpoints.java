@@ -225,6 +225,7 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
             return patiently(() -> memory.forLines(
                     2 * hits.size(),
                     false,
+                    loop.nowNs() + hold.toNanos(),
                     () -> offload.run(
                                     bytes,
                                     () -> hits.stream()
@@ -235,7 +236,8 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
                                 return writer.write(new ActionWriter.Request(
                                                 items, null, deadlineNs, deadlineNs, bytes, call.arrival()))
                                         .thenApply(acks -> items);
-                            })));
+                            }),
+                    CompletableFuture::failedFuture));
         }
 
         /** Such a write is not in the log, and never will be. */
