@@ -6,7 +6,6 @@
  * heap and checks the copy. The {@link dev.shardlog.index.files.PageCache} keeps some of the copies.
  *
  * <p>Beneath it, a {@link dev.shardlog.index.files.DeferringFolder} keeps small files from the
- * {@link dev.shardlog.index.files.DiskFolder} until they are committed. The {@code NormsOnceCodec} spares both
- * a reading of the norms for each term that is written.
+ * {@link dev.shardlog.index.files.DiskFolder} until they are committed.
  */
 package dev.shardlog.index.files;

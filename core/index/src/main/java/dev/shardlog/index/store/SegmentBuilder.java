@@ -3,7 +3,7 @@ package dev.shardlog.index.store;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.View;
-import dev.shardlog.index.files.NormsOnceCodec;
+import dev.shardlog.index.postings.SegmentCodec;
 import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.sources.Dictionaries;
 import dev.shardlog.index.sources.Dictionary;
@@ -136,7 +136,7 @@ final class SegmentBuilder {
         compound.setNoCFSRatio(1);
         compound.setMaxCFSSegmentSizeMB(COMPOUND_MIB);
         IndexWriterConfig config = new IndexWriterConfig()
-                .setCodec(new NormsOnceCodec())
+                .setCodec(new SegmentCodec())
                 .setMergePolicy(compound)
                 .setMergeScheduler(new SerialMergeScheduler())
                 .setCommitOnClose(false);
