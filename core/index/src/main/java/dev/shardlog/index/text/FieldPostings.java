@@ -15,35 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** One field, inverted: for each term in order, where it occurs. The statistics are counted only if they are asked for. */
 final class FieldPostings extends Terms {
     private final FieldWords field;
-    private final int[] order;
-
-    /** {@code | document: 32 | position: 32 |}, term after term. */
+    private final WordList.Sorted terms;
     private final long[] places;
-
-    /** By a term's number, where its places end. */
-    private final int[] ends;
 
     FieldPostings(FieldWords field) {
         this.field = field;
-        this.order = field.terms.sorted();
-        this.places = new long[field.wordCount];
-        int[] next = new int[order.length];
-        for (int word = 0; word < field.wordCount; word++) {
-            next[high(field.words[word])]++;
-        }
-        int start = 0;
-        for (int number : order) {
-            int count = next[number];
-            next[number] = start;
-            start += count;
-        }
-        int word = 0;
-        for (int run = 0; run < field.docCount; run++) {
-            for (; word < field.ends[run]; word++) {
-                places[next[high(field.words[word])]++] = FieldWords.pair(field.docs[run], (int) field.words[word]);
-            }
-        }
-        this.ends = next;
+        this.terms = field.words.sorted();
+        this.places = terms.places();
     }
 
     @Override
@@ -52,7 +30,7 @@ final class FieldPostings extends Terms {
     }
 
     private Occurrences occurrencesOf(int rank) {
-        return new Occurrences(rank == 0 ? 0 : ends[order[rank - 1]], ends[order[rank]]);
+        return new Occurrences(terms.placeStarts()[rank], terms.placeStarts()[rank + 1]);
     }
 
     private final class Ranked extends BaseTermsEnum {
@@ -61,12 +39,15 @@ final class FieldPostings extends Terms {
 
         @Override
         public @Nullable BytesRef next() {
-            return ++rank < order.length ? term() : null;
+            return ++rank < terms.size() ? term() : null;
         }
 
         @Override
         public BytesRef term() {
-            return field.terms.term(order[rank], term);
+            term.bytes = terms.text();
+            term.offset = terms.textStarts()[rank];
+            term.length = terms.textStarts()[rank + 1] - term.offset;
+            return term;
         }
 
         @Override
@@ -83,7 +64,7 @@ final class FieldPostings extends Terms {
         public SeekStatus seekCeil(BytesRef target) {
             BytesRef wanted = target.clone();
             int low = 0;
-            for (int high = order.length; low < high; ) {
+            for (int high = terms.size(); low < high; ) {
                 rank = (low + high) >>> 1;
                 if (term().compareTo(wanted) < 0) {
                     low = rank + 1;
@@ -92,7 +73,7 @@ final class FieldPostings extends Terms {
                 }
             }
             rank = low;
-            return rank == order.length
+            return rank == terms.size()
                     ? SeekStatus.END
                     : term().equals(wanted) ? SeekStatus.FOUND : SeekStatus.NOT_FOUND;
         }
@@ -194,18 +175,18 @@ final class FieldPostings extends Terms {
 
     @Override
     public long size() {
-        return order.length;
+        return terms.size();
     }
 
     @Override
     public long getSumTotalTermFreq() {
-        return places.length;
+        return field.wordCount;
     }
 
     @Override
     public long getSumDocFreq() {
         long sum = 0;
-        for (int rank = 0; rank < order.length; rank++) {
+        for (int rank = 0; rank < terms.size(); rank++) {
             sum += occurrencesOf(rank).countDocuments();
         }
         return sum;

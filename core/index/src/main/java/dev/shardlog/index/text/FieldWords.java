@@ -8,10 +8,8 @@ import org.apache.lucene.util.SmallFloat;
 
 /** One field's words, in the order that they come. Each value is {@link #begin}, its words, and {@link #skip}. */
 final class FieldWords {
-    final TermTable terms = new TermTable();
-
-    /** {@code | term's number: 32 | position: 32 |} */
-    long[] words = new long[0];
+    /** The place of each is {@code | document: 32 | position: 32 |}. */
+    final WordList words = new WordList();
 
     int wordCount;
 
@@ -42,11 +40,10 @@ final class FieldWords {
 
     /** @param step how many positions it is past the word before */
     void word(byte[] bytes, int offset, int length, int step) {
-        position += step;
-        if (wordCount == words.length) {
-            words = Arrays.copyOf(words, Math.max(4, 2 * wordCount));
-        }
-        words[wordCount++] = pair(terms.numberOf(bytes, offset, length), position);
+        // A filter may drop a first word and keep one that stood in its place.
+        position = Math.max(0, position + step);
+        words.add(bytes, offset, length, pair(docs[docCount - 1], position));
+        wordCount++;
         ends[docCount - 1] = wordCount;
         lengths[docCount - 1] += step > 0 ? 1 : 0;
     }
