@@ -20,7 +20,7 @@ final class BatchCost {
     /** For a member of an object, such as {@code "a":"",}. */
     private static final int LEAST_SOURCE_BYTES = 7;
 
-    /** For each byte of text and each analyser. A word of one letter takes 8 bytes in an array that doubles, and 8 when it is sorted. */
+    /** For each byte of text and each analyser. A word of one letter and its space take up to 40 while they are sorted, of which their share as a value covers 16. */
     private static final int HEAP_OF_TEXT = 16;
 
     /** For each byte of a document, and each way in which it may be indexed. */

@@ -13,6 +13,9 @@ final class AsciiWords {
     /** Near its limit on a word's length, the tokeniser cannot look ahead. */
     private static final int LONGEST = StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH - 3;
 
+    /** After so many plain characters, more are likely. */
+    private static final int LEAST_PLAIN = 12;
+
     private static final int LETTER = 1;
     private static final int DIGIT = 2;
 
@@ -33,11 +36,8 @@ final class AsciiWords {
     /** Each word's start and end. */
     private int[] bounds = new int[0];
 
-    /** Adds the text's words, or returns false and adds none if it takes the full rules. */
+    /** Adds the words of a {@linkplain #endOfPlain plain} text, or returns false and adds none if one is too long. */
     boolean add(String text, FieldWords field) {
-        if (!isAscii(text) || text.indexOf('_') >= 0) {
-            return false;
-        }
         byte[] bytes = text.getBytes(ISO_8859_1);
         int count = 0;
         for (int at = 0; at < bytes.length; at++) {
@@ -58,12 +58,30 @@ final class AsciiWords {
         return true;
     }
 
-    private static boolean isAscii(String text) {
-        int all = 0;
-        for (int at = 0; at < text.length(); at++) {
-            all |= text.charAt(at);
+    /** How far these rules suffice. No word spans a space, so a text may be divided after any. */
+    static int endOfPlain(String text, int from) {
+        for (int at = from; at < text.length(); at++) {
+            if (!isPlain(text.charAt(at))) {
+                return text.lastIndexOf(' ', at) + 1;
+            }
         }
-        return all < KINDS.length;
+        return text.length();
+    }
+
+    /** Where it is worth coming back from the full rules. */
+    static int endOfOther(String text, int from) {
+        for (int at = from, lastOther = from; at < text.length(); at++) {
+            if (!isPlain(text.charAt(at))) {
+                lastOther = at;
+            } else if (at - lastOther > LEAST_PLAIN && text.charAt(at) == ' ') {
+                return at + 1;
+            }
+        }
+        return text.length();
+    }
+
+    private static boolean isPlain(char c) {
+        return c < KINDS.length && c != '_';
     }
 
     /** Puts the word that starts here in lower case, and returns its end. */

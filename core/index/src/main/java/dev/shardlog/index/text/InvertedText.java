@@ -18,6 +18,7 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** The text fields of a batch of documents, which come in rising order. It is for one thread. */
@@ -46,9 +47,23 @@ public final class InvertedText {
             ofDocument.add(name);
         }
         field.begin(doc, POSITION_GAP);
-        if (standard && ascii.add(text, field)) {
+        // Half of a surrogate pair at the end of the tokeniser's buffer costs words, so dividing would change which.
+        if (!standard || !UnicodeUtil.validUTF16String(text)) {
+            analyse(text, analyzer, field);
             return;
         }
+        for (int from = 0; from < text.length(); ) {
+            int plainEnd = AsciiWords.endOfPlain(text, from);
+            int to = plainEnd > from ? plainEnd : AsciiWords.endOfOther(text, from);
+            String piece = text.substring(from, to);
+            if (plainEnd == from || !ascii.add(piece, field)) {
+                analyse(piece, analyzer, field);
+            }
+            from = to;
+        }
+    }
+
+    private void analyse(String text, Analyzer analyzer, FieldWords field) {
         try (TokenStream tokens = analyzer.tokenStream("", text)) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             PositionIncrementAttribute step = tokens.addAttribute(PositionIncrementAttribute.class);

@@ -81,7 +81,7 @@ class InverterTest {
             "ninechars",
             "ninecharz");
     private static final List<String> RARE_PIECES =
-            List.of("_", "é", "İ", "’", "日本", "😀", "\u200d", "\ud800", "x".repeat(250));
+            List.of("_", "é", "İ", "’", "日本", "😀", "\u200d", " \u0301", " \u0e31", "🇩", "\u202f", "\ud800", "x".repeat(250));
 
     @ParameterizedTest
     @CsvSource({"1, 1, 1", "2, 3, 1", "3, 50, 1", "4, 6000, 1", "5, 2000, 4"})
@@ -196,7 +196,6 @@ class InverterTest {
             inverter.close();
             ours.forceMerge(1);
         }
-        // This also holds the best scores that postings promise against the norms.
         try (CheckIndex check = new CheckIndex(inverted)) {
             check.setLevel(CheckIndex.Level.MIN_LEVEL_FOR_SLOW_CHECKS);
             assertThat(check.checkIndex().clean).isTrue();
