@@ -86,6 +86,15 @@ In one run, on cores that tests shared and with 15% fewer writes, at most 188 MB
 
 **Cost.** The pool is 26 MB smaller at 256 MB, and 32 MB from 320 MB up. So large requests get 429 sooner, above all beside many fields.
 
+## Overdrafts that added up
+
+**How it showed.** `IndexerMemoryTest.everyKindOfLoadAtOnceFitsTheHeapAndGetsDone` held 18.6 MB against its limit of 17.8 in a run of the whole suite. At a later commit it passed with 17.7, by the order of its events.
+
+**Cause.** Merges and reliefs never waited for the pool, and a refresh that ran alone looked only at other refreshes. So their overdrafts could add up.
+
+**Fix.** In an overdrawn pool, a merge waits for the jobs that are running, and a refresh for a merge that takes much heap. `JobTurnsTest` checks the turns.
+One job can still overdraw the pool by its own size, which in the first test is a merge of 3.4 MB: it holds 17.7.
+
 ## Open
 
 The limits overlap by design, and add up to one and a half heaps. Making them fit would cut fields and changes to a third each, and ordinary indexes use little of either at once. Two testers, both models, judged the pool's tests

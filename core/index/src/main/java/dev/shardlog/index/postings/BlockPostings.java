@@ -1,10 +1,10 @@
 package dev.shardlog.index.postings;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
-import org.apache.lucene.index.PostingsEnum;
+import org.jspecify.annotations.Nullable;
 
 /** A term's blocks as Lucene's postings. Frequencies and positions are unpacked only where they are asked for. */
 final class BlockPostings extends PostingsEnum {

@@ -1,12 +1,12 @@
 package dev.shardlog.index.postings;
 
-import java.io.IOException;
 import dev.shardlog.runtime.Invariants;
+import java.io.IOException;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.index.PostingsEnum;
 
 /**
  * Writes the postings of one term after another, in blocks of up to 128 documents.

@@ -1,8 +1,8 @@
 package dev.shardlog.index.postings;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /** The numbers that one segment's documents get in a merge. At 12 bytes for 64 documents, it stays in the processor's cache. */
 final class DocMap {

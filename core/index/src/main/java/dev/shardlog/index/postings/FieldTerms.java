@@ -1,11 +1,11 @@
 package dev.shardlog.index.postings;
 
 import java.io.IOException;
-import org.apache.lucene.store.IndexInput;
-import org.apache.lucene.store.RandomAccessInput;
+import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.RandomAccessInput;
 
 /** One field of an open segment. Any thread may call. */
 final class FieldTerms extends Terms {

@@ -1,22 +1,22 @@
 package dev.shardlog.index.postings;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Map;
 import java.util.HashMap;
 import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
-import org.apache.lucene.store.IndexInput;
-import org.apache.lucene.util.IOUtils;
+import java.util.List;
+import java.util.Map;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.FieldsProducer;
-import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
-import org.apache.lucene.index.SegmentReadState;
 import org.apache.lucene.index.IndexFileNames;
-import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.SegmentReadState;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /** The open files of a {@link FieldsWriter}. Any thread may call. */
 final class FieldsReader extends FieldsProducer {
@@ -58,7 +58,12 @@ final class FieldsReader extends FieldsProducer {
         opened.add(state.directory.openInput(name, state.context));
         IndexInput in = opened.getLast().clone();
         CodecUtil.checkIndexHeader(
-                in, file.format, SegmentCodec.VERSION, SegmentCodec.VERSION, state.segmentInfo.getId(), state.segmentSuffix);
+                in,
+                file.format,
+                SegmentCodec.VERSION,
+                SegmentCodec.VERSION,
+                state.segmentInfo.getId(),
+                state.segmentSuffix);
         CodecUtil.retrieveChecksum(in);
         return opened.getLast();
     }

@@ -1,24 +1,24 @@
 package dev.shardlog.index.postings;
 
-import java.io.IOException;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Set;
 import dev.shardlog.runtime.Invariants;
-import org.apache.lucene.store.IndexOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.FieldsConsumer;
 import org.apache.lucene.codecs.NormsProducer;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.Fields;
+import org.apache.lucene.index.IndexFileNames;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.MergeState;
 import org.apache.lucene.index.SegmentWriteState;
-import org.apache.lucene.index.IndexFileNames;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.store.IndexOutput;
 
 /**
  * Writes a segment's two files. Numbers of no stated width take seven bits a byte.
@@ -84,11 +84,13 @@ final class FieldsWriter extends FieldsConsumer {
 
     private IndexOutput create(SegmentCodec.File file) throws IOException {
         return state.directory.createOutput(
-                IndexFileNames.segmentFileName(state.segmentInfo.name, state.segmentSuffix, file.extension), state.context);
+                IndexFileNames.segmentFileName(state.segmentInfo.name, state.segmentSuffix, file.extension),
+                state.context);
     }
 
     private Output begin(IndexOutput out, SegmentCodec.File file) throws IOException {
-        CodecUtil.writeIndexHeader(out, file.format, SegmentCodec.VERSION, state.segmentInfo.getId(), state.segmentSuffix);
+        CodecUtil.writeIndexHeader(
+                out, file.format, SegmentCodec.VERSION, state.segmentInfo.getId(), state.segmentSuffix);
         return new Output(out);
     }
 

@@ -1,7 +1,7 @@
 package dev.shardlog.index.postings;
 
-import java.util.Arrays;
 import dev.shardlog.runtime.Bytes;
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 
 /** Compares terms by their first eight bytes at once, which settles it for most words. */
@@ -33,6 +33,11 @@ public final class TermOrder {
         return difference != 0
                 ? Math.min(Long.numberOfLeadingZeros(difference) / Byte.SIZE, Math.min(one.length, other.length))
                 : Arrays.mismatch(
-                        one.bytes, one.offset, one.offset + one.length, other.bytes, other.offset, other.offset + other.length);
+                        one.bytes,
+                        one.offset,
+                        one.offset + one.length,
+                        other.bytes,
+                        other.offset,
+                        other.offset + other.length);
     }
 }

@@ -1,16 +1,16 @@
 package dev.shardlog.index.postings;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.apache.lucene.index.BaseTermsEnum;
+import org.apache.lucene.index.ImpactsEnum;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SlowImpactsEnum;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.index.BaseTermsEnum;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.ImpactsEnum;
-import org.apache.lucene.index.SlowImpactsEnum;
+import org.jspecify.annotations.Nullable;
 
-import java.util.Objects;
 /** Reads what a {@link TermWriter} wrote. A seek bisects the index in the file, so an open field keeps nothing on the heap. */
 final class TermReader extends BaseTermsEnum {
     private static final int GROUP_TERMS = TermWriter.GROUP_TERMS;
@@ -161,7 +161,8 @@ final class TermReader extends BaseTermsEnum {
         BlockPostings postings = reuse instanceof BlockPostings used && used.isOf(field)
                 ? used
                 : new BlockPostings(field, field.newBlockReader(FieldTerms.SEARCH_AHEAD_BYTES));
-        return postings.start(this, field.hasPositions() && PostingsEnum.featureRequested(flags, PostingsEnum.POSITIONS));
+        return postings.start(
+                this, field.hasPositions() && PostingsEnum.featureRequested(flags, PostingsEnum.POSITIONS));
     }
 
     @Override

@@ -1,12 +1,12 @@
 package dev.shardlog.index.postings;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** One field of one input of a merge. */
 sealed interface TermSource {

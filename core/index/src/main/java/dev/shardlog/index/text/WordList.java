@@ -1,12 +1,11 @@
 package dev.shardlog.index.text;
 
+import dev.shardlog.runtime.Bytes;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRefBuilder;
-
-import dev.shardlog.runtime.Bytes;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every occurrence of one field's words, which one sort turns into postings. Nothing is looked up as it comes: a table of a

@@ -1,44 +1,43 @@
 package dev.shardlog.index.postings;
 
-import java.io.IOException;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Random;
-import org.apache.lucene.store.IndexInput;
-import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.ByteBuffersDirectory;
-import org.apache.lucene.store.IOContext;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.FixedBitSet;
-import org.apache.lucene.codecs.Codec;
-import org.apache.lucene.codecs.lucene104.Lucene104Codec;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.IndexOptions;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.CodecReader;
-import org.apache.lucene.index.CheckIndex;
-import org.apache.lucene.index.NoMergePolicy;
-import org.apache.lucene.index.Term;
-
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
+import org.apache.lucene.codecs.Codec;
+import org.apache.lucene.codecs.lucene104.Lucene104Codec;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.CheckIndex;
+import org.apache.lucene.index.CodecReader;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.NoMergePolicy;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,7 +129,9 @@ class SegmentCodecTest {
     private static IndexWriter writerOf(Directory folder, Codec codec) throws IOException {
         return new IndexWriter(
                 folder,
-                new IndexWriterConfig(new WhitespaceAnalyzer()).setCodec(codec).setUseCompoundFile(false)
+                new IndexWriterConfig(new WhitespaceAnalyzer())
+                        .setCodec(codec)
+                        .setUseCompoundFile(false)
                         .setMergePolicy(NoMergePolicy.INSTANCE));
     }
 
@@ -171,11 +172,19 @@ class SegmentCodecTest {
     }
 
     private static List<Object> statisticsOf(Terms terms) throws IOException {
-        return List.of(terms.size(), terms.getDocCount(), terms.getSumDocFreq(), terms.getSumTotalTermFreq(),
-                terms.getMin(), terms.getMax(), terms.hasFreqs(), terms.hasPositions());
+        return List.of(
+                terms.size(),
+                terms.getDocCount(),
+                terms.getSumDocFreq(),
+                terms.getSumTotalTermFreq(),
+                terms.getMin(),
+                terms.getMax(),
+                terms.hasFreqs(),
+                terms.hasPositions());
     }
 
-    private static List<BytesRef> assertSameTerms(TermsEnum expected, TermsEnum found, Random random) throws IOException {
+    private static List<BytesRef> assertSameTerms(TermsEnum expected, TermsEnum found, Random random)
+            throws IOException {
         List<BytesRef> all = new ArrayList<>();
         PostingsEnum reused = null;
         for (BytesRef term = expected.next(); term != null; term = expected.next()) {
@@ -229,7 +238,8 @@ class SegmentCodecTest {
             assertEquals(status, found.seekCeil(target));
             if (status != TermsEnum.SeekStatus.END) {
                 assertEquals(expected.term(), found.term());
-                assertEquals(expected.postings(null).nextDoc(), found.postings(null).nextDoc());
+                assertEquals(
+                        expected.postings(null).nextDoc(), found.postings(null).nextDoc());
                 assertEquals(expected.next(), found.next());
             }
         }

@@ -80,8 +80,8 @@ class InverterTest {
             "eightchr",
             "ninechars",
             "ninecharz");
-    private static final List<String> RARE_PIECES =
-            List.of("_", "é", "İ", "’", "日本", "😀", "\u200d", " \u0301", " \u0e31", "🇩", "\u202f", "\ud800", "x".repeat(250));
+    private static final List<String> RARE_PIECES = List.of(
+            "_", "é", "İ", "’", "日本", "😀", "\u200d", " \u0301", " \u0e31", "🇩", "\u202f", "\ud800", "x".repeat(250));
 
     @ParameterizedTest
     @CsvSource({"1, 1, 1", "2, 3, 1", "3, 50, 1", "4, 6000, 1", "5, 2000, 4"})

@@ -1,15 +1,14 @@
 package dev.shardlog.index.text;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Arrays;
-import java.util.Random;
-import org.apache.lucene.util.BytesRef;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,7 +34,9 @@ class WordListTest {
             int start = sorted.textStarts()[rank];
             found.add(Map.entry(
                     new BytesRef(sorted.text(), start, sorted.textStarts()[rank + 1] - start),
-                    Arrays.stream(sorted.places(), sorted.placeStarts()[rank], sorted.placeStarts()[rank + 1]).boxed().toList()));
+                    Arrays.stream(sorted.places(), sorted.placeStarts()[rank], sorted.placeStarts()[rank + 1])
+                            .boxed()
+                            .toList()));
         }
         assertThat(found).isEqualTo(List.copyOf(expected.entrySet()));
     }

@@ -277,11 +277,15 @@ public final class SegmentJobs {
             around.loop().schedule(ROOM_RETRY, () -> merge(due, worker));
             return;
         }
-        Runnable uncount = memory.during(job);
+        memory.awaitMerge(job, () -> runMerge(due, worker));
+    }
+
+    private void runMerge(Due due, Worker worker) {
+        SegmentJob job = due.job();
         replica.step(job.fields() > WIDE_FIELDS ? around.wideMerges() : worker, job.build()::get, segment -> {
             // From here on it counts as a segment.
             fields.endMerge(job);
-            uncount.run();
+            memory.endMerge(job);
             replica.built(segment, due.inverts(), () -> idleMergeWorkers.push(worker));
         });
     }

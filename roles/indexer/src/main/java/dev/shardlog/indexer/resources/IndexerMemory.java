@@ -21,6 +21,7 @@ import java.util.function.LongConsumer;
  * caches              have what is free, and shrink at once
  * pending documents   applying waits, unless a replica has very few
  * refreshes           get smaller, and take turns
+ * merges, reliefs     free memory, so they wait only while another job has overdrawn the pool
  * changes             have what fields leave of a part of the pool. Those over that are indexed again, or merged
  * all else            is counted, and has a bound of its own
  * </pre>
@@ -34,7 +35,7 @@ public final class IndexerMemory {
 
     private static final Duration WAIT_TO_REPORT = Duration.ofSeconds(10);
 
-    private record Batch(Part part, long bytes, Runnable start) {}
+    private record Job(Part part, long bytes, Runnable start) {}
 
     private final Loop loop;
     private final IndexerTuning tuning;
@@ -44,7 +45,8 @@ public final class IndexerMemory {
     private final RecentSources sources;
     private final HeapPool.Share common;
     private final List<Part> parts = new ArrayList<>();
-    private final Deque<Batch> waiting = new ArrayDeque<>();
+    private final Deque<Job> waiting = new ArrayDeque<>();
+    private final Deque<Job> waitingMerges = new ArrayDeque<>();
 
     /** The share of their own budgets that the replicas have for changes. */
     private double scale = 1;
@@ -70,7 +72,7 @@ public final class IndexerMemory {
         pool.lendTo(free -> caches.accept(least + Math.clamp(free, 0, tuning.cacheBytes() - least)));
     }
 
-    /** Counts anew, sets the stores' budgets, and starts the refreshes that fit. Call it often. */
+    /** Counts anew, sets the stores' budgets, and starts the jobs whose turn it is. Call it often. */
     public void balance() {
         long fieldBytes = fields.heldBytes();
         common.hold(fieldBytes + sources.bytes());
@@ -80,17 +82,41 @@ public final class IndexerMemory {
         scale = Math.min(1, room / wanted);
         long batchBytes = Math.max(leastBatchBytes, pool.freeBytes() / 2);
         parts.forEach(part -> part.store.limit(part.mostChangedBytes(), batchBytes));
+        while (!waitingMerges.isEmpty() && mayMerge(waitingMerges.getFirst())) {
+            Job next = waitingMerges.removeFirst();
+            next.part().countMerge(next.bytes());
+            next.start().run();
+        }
         while (!waiting.isEmpty() && mayStart(waiting.getFirst())) {
-            Batch next = waiting.removeFirst();
+            Job next = waiting.removeFirst();
             next.part().begin(next);
         }
     }
 
-    /** One that does not fit runs alone, and if it is large, only once the changes have made way. */
-    private boolean mayStart(Batch batch) {
+    /** In an overdrawn pool it runs alone, or beside small merges. */
+    private boolean mayMerge(Job merge) {
+        return pool.freeBytes() >= 0
+                || (!isRefreshing() && (mergingBytes() == 0 || isSmall(mergingBytes() + merge.bytes())));
+    }
+
+    private boolean isRefreshing() {
+        return parts.stream().anyMatch(part -> part.batchBytes > 0);
+    }
+
+    private long mergingBytes() {
+        return parts.stream().mapToLong(part -> part.mergingBytes).sum();
+    }
+
+    private boolean isSmall(long bytes) {
+        return bytes <= 2 * leastBatchBytes;
+    }
+
+    /** One that does not fit runs alone or beside small merges, and if it is large, only once the changes have made way. */
+    private boolean mayStart(Job batch) {
         return batch.bytes() <= pool.freeBytes()
-                || (parts.stream().allMatch(part -> part.batchBytes == 0)
-                        && (batch.bytes() <= 2 * leastBatchBytes
+                || (!isRefreshing()
+                        && isSmall(mergingBytes())
+                        && (isSmall(batch.bytes())
                                 || parts.stream().allMatch(part -> part.changedRowBytes <= part.mostChangedBytes())));
     }
 
@@ -109,6 +135,7 @@ public final class IndexerMemory {
         private final HeapPool.Share counted = pool.share(0);
         private final HeapPool.Share jobs = pool.share(0);
         private long batchBytes;
+        private long mergingBytes;
         private long changedRowBytes;
         private long movedAwakeNs = loop.awakeNs();
 
@@ -158,11 +185,11 @@ public final class IndexerMemory {
             long bytes = refresh.stream()
                     .mapToLong(job -> job.heapBytes() + FieldMemory.bytesOfBatch(job.fields()))
                     .sum();
-            waiting.add(new Batch(this, bytes, start));
+            waiting.add(new Job(this, bytes, start));
             balance();
         }
 
-        private void begin(Batch batch) {
+        private void begin(Job batch) {
             batchBytes = batch.bytes();
             jobs.add(batchBytes);
             batch.start().run();
@@ -174,17 +201,31 @@ public final class IndexerMemory {
             balance();
         }
 
-        /** Counts a merge or a relief until the result is run. They free memory, so they do not wait for the pool. */
-        public Runnable during(SegmentJob job) {
-            long bytes = job.heapBytes() + fields.bytesOfMerge(job);
+        /** Starts a merge or a relief in its turn, which lasts until {@link #endMerge}. */
+        public void awaitMerge(SegmentJob job, Runnable start) {
+            waitingMerges.add(new Job(this, bytesOf(job), start));
+            balance();
+        }
+
+        public void endMerge(SegmentJob job) {
+            countMerge(-bytesOf(job));
+            balance();
+        }
+
+        private long bytesOf(SegmentJob merge) {
+            return merge.heapBytes() + fields.bytesOfMerge(merge);
+        }
+
+        private void countMerge(long bytes) {
+            mergingBytes += bytes;
             jobs.add(bytes);
-            return () -> jobs.add(-bytes);
         }
 
         /** What ends later gives back nothing more. */
         public void close() {
             parts.remove(this);
             waiting.removeIf(batch -> batch.part().equals(this));
+            waitingMerges.removeIf(merge -> merge.part().equals(this));
             List.of(pending, counted, jobs).forEach(HeapPool.Share::close);
         }
     }
