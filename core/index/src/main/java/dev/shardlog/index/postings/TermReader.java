@@ -57,6 +57,7 @@ final class TermReader extends BaseTermsEnum {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public SeekStatus seekCeil(BytesRef sought) throws IOException {
         BytesRef target = sought.bytes == term.bytes ? BytesRef.deepCopyOf(sought) : sought;
         long key = TermOrder.keyOf(target);

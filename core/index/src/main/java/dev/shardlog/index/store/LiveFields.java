@@ -54,6 +54,10 @@ final class LiveFields extends FilterLeafReader {
         return fields.fieldInfo(name) == null ? null : in.terms(name);
     }
 
+    /** The folder checks each block that a merge reads, so Lucene need not read every file once more. */
+    @Override
+    public void checkIntegrity() {}
+
     @Override
     public @Nullable CacheHelper getCoreCacheHelper() {
         return null;

@@ -1,6 +1,7 @@
 package dev.shardlog.index.text;
 
 /** Sorts unsigned keys, and the values beside them. Equal keys keep their order. */
+@SuppressWarnings("ReferenceEquality")
 final class RadixSort {
     private static final int DIGITS = 1 << Byte.SIZE;
     private static final int FEW = 64;
@@ -41,7 +42,7 @@ final class RadixSort {
                 latest = other(latest);
             }
         }
-        if (latest.keys() != pairs.keys()) {
+        if (latest != pairs) {
             System.arraycopy(latest.keys(), from, pairs.keys(), from, to - from);
             System.arraycopy(latest.values(), from, pairs.values(), from, to - from);
         }
@@ -51,7 +52,7 @@ final class RadixSort {
     }
 
     private Pairs other(Pairs one) {
-        return one.keys() == pairs.keys() ? spare : pairs;
+        return one == pairs ? spare : pairs;
     }
 
     private static long differingBits(long[] keys, int from, int to) {
