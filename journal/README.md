@@ -82,6 +82,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Followers](followers.md) | They read the log, and take only segments from their leader |
 | [Few wide partitions](layout.md) | New ones are built from snapshots, and swapped in by one commit |
 | [A search's messages](search-messages.md) | Compact encoding, fewer sources, and shared reads of the metadata |
+| [Storefront search](storefront-search.md) | Collapsing, highlights, query strings, functions and suggestions across partitions |
+| [Scrolls](scrolls.md) | A snapshot under a live feed, and where its cursor lives |
 | [Overload of searches](search-overload.md) | Gateways refuse early, and tokens share the lanes |
 | [Inverting a batch](batch-inversion.md) | A counting sort builds each refresh's segment, in place of Lucene's inverter |
 | [Checked reads](checked-reads.md) | Checksums in memory guard every byte that Lucene reads |

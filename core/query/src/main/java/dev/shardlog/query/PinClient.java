@@ -85,6 +85,12 @@ final class PinClient {
                                             .thenApply(holders -> new PinMessages.Memo(
                                                     indexes, holders, access.metadata.nowMicros() / 1000, search));
                                 }))
+                        .exceptionally(error -> {
+                            Failure failure = Failure.of(error);
+                            throw failure.kind() == PinMessages.FULL
+                                    ? new Failure(Failure.Kind.OVERLOADED, failure.getMessage())
+                                    : failure;
+                        })
                         .thenCompose(memo -> confirm(token, new PinMessages.Lease(key, keepMillis), memo)));
     }
 

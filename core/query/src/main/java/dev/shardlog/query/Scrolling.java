@@ -100,9 +100,8 @@ public final class Scrolling {
         private SearchRequest adapt(SearchRequest request) {
             Search search =
                     before.pages() == 0 ? request.search() : request.search().withAggregations(List.of());
-            Paging.Resume last = before.last();
             return new SearchRequest(
-                    last == null ? search : search.withPage(search.page().resumed(before.after(), last)),
+                    search.withPage(search.page().scrolled(before.after(), before.last())),
                     request.names(),
                     before.pages() == 0 ? request.suggestions() : null,
                     this::finish);

@@ -13,12 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A scroll gives each hit of one instant exactly once, or fails. */
 @Tag("slow")
@@ -64,7 +66,14 @@ class ScrollTest {
             rig.refresh("shop");
             page = next(page, "");
         }
-        assertThat(hits).isNotEmpty().containsExactlyElementsOf(whole.get("hits"));
+        if (search.contains("_doc")) {
+            // A scroll has sort values of its own for this, and may order the indexes of one id otherwise.
+            Stream.concat(hits.stream(), whole.get("hits").valueStream())
+                    .forEach(hit -> ((ObjectNode) hit).remove("sort"));
+            assertThat(hits).containsExactlyInAnyOrderElementsOf(whole.get("hits"));
+        } else {
+            assertThat(hits).isNotEmpty().containsExactlyElementsOf(whole.get("hits"));
+        }
     }
 
     @Test
@@ -132,7 +141,8 @@ class ScrollTest {
     @Test
     void scrollsPastTheLimitAreRefusedUntilSomeAreClosed() {
         assertThatThrownBy(() -> IntStream.range(0, 1001).forEach(n -> start("{'size':1}")))
-                .hasMessageContaining("close some");
+                .hasMessageContaining("close some")
+                .hasFieldOrPropertyWithValue("kind", Failure.Kind.OVERLOADED);
         assertThat(closeAll("")).isGreaterThanOrEqualTo(500);
         assertThat(start("{}").at("/hits/hits")).hasSize(10);
     }

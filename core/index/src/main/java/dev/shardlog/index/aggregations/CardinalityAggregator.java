@@ -36,7 +36,7 @@ final class CardinalityAggregator {
                     aggregator.budget.hold((long) BYTES_PER_HASH * asked.exactUpTo());
                     return new DistinctCounter(asked.exactUpTo());
                 },
-                (part, counter) -> count(aggregator, asked, part, counter));
+                (part, counter) -> count(aggregator, asked, part, counter, docs.count() < RECENT ? 1 : RECENT));
         shares.subList(1, shares.size()).forEach(other -> shares.getFirst().add(other.result()));
         Distinct found = shares.getFirst().result();
         aggregator.budget.keep((long) Long.BYTES * found.hashes().length + found.sketch().length);
@@ -44,19 +44,19 @@ final class CardinalityAggregator {
     }
 
     private static void count(
-            Aggregator aggregator, CardinalityAggregation asked, Matches.Part part, DistinctCounter counter)
+            Aggregator aggregator, CardinalityAggregation asked, Matches.Part part, DistinctCounter counter, int slots)
             throws IOException {
         FieldReader values = aggregator.open(part, asked.column(), asked.missing());
         TermHashes terms =
                 asked.column().hasTerms() ? new TermHashes(aggregator, asked, part.segment(), values.column()) : null;
-        long[] recent = new long[RECENT];
+        long[] recent = new long[slots];
         Window scratch = new Window();
         for (Matches.Run run : part.runs()) {
             aggregator.read(values, run, scratch, batch -> {
                 for (int i = 0; i < batch.size; i++) {
                     long hash =
                             terms == null ? DistinctCounter.hashOf(batch.values[i]) : terms.of((int) batch.values[i]);
-                    int slot = (int) hash & (RECENT - 1);
+                    int slot = (int) hash & (slots - 1);
                     if (recent[slot] != hash || hash == 0) {
                         recent[slot] = hash;
                         counter.add(hash);

@@ -1,5 +1,6 @@
 package dev.shardlog.index.functions;
 
+import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.Matcher;
 import dev.shardlog.index.matching.ScoreFilter;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filters by the place of their function
  */
-public record FunctionClause(String index, FunctionScore asked, Clause query, Map<Integer, Clause> filters)
+public record FunctionClause(
+        String index, FunctionScore asked, Clause query, Map<Integer, Clause> filters, Budget budget)
         implements Clause {
     /** For each document of a window. */
     public static final int BYTES_PER_MATCH = 32;
@@ -100,6 +102,12 @@ public record FunctionClause(String index, FunctionScore asked, Clause query, Ma
 
         @Override
         public void score(Window matches, float[] scores) throws IOException {
+            // A weight alone reads no value, and is several times cheaper.
+            budget.spend(matches.size()
+                    * asked.functions().stream()
+                            .mapToLong(each -> each.function() == null ? 1 : 8)
+                            .sum()
+                    / 8);
             inner.score(matches, scores);
             double[] each = factors.of(matches);
             for (int i = 0, size = matches.size(); i < size; i++) {

@@ -33,10 +33,10 @@ public final class Budget {
         this.mostAnswerBytes = mostAnswerBytes;
     }
 
-    /** Counts the work of aggregating. */
+    /** Counts the work of aggregating, and of scoring by functions. */
     public void spend(long work) {
         if (steps.addAndGet(work) > MAX_STEPS) {
-            throw Failure.invalid("the aggregations read over " + MAX_STEPS
+            throw Failure.invalid("the functions and aggregations read over " + MAX_STEPS
                     + " documents and values on one indexer, which is the limit");
         }
     }

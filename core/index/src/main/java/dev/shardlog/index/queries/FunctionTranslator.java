@@ -28,6 +28,7 @@ final class FunctionTranslator {
                 .budget()
                 .borrow((long) FunctionClause.BYTES_PER_MATCH
                         * Math.min(Window.MOST_DOCS, translator.largestSegment()));
-        return new FunctionClause(translator.index(), asked, translator.translate(asked.query(), true), filters);
+        return new FunctionClause(
+                translator.index(), asked, translator.translate(asked.query(), true), filters, translator.budget());
     }
 }

@@ -52,6 +52,10 @@ public final class Patterns {
         for (int i = 0; i < letters.length; i++) {
             if (wild && (letters[i] == '*' || letters[i] == '?')) {
                 parts.add(wildcard(letters[i]));
+                // A run of stars means no more than one, and would take cubic time.
+                while (letters[i] == '*' && i + 1 < letters.length && letters[i + 1] == '*') {
+                    i++;
+                }
             } else {
                 i += wild && letters[i] == '\\' && i + 1 < letters.length ? 1 : 0;
                 parts.add(letter(letters[i], pattern.ignoresCase()));

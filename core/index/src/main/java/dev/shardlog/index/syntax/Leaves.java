@@ -46,6 +46,7 @@ final class Leaves {
     private final boolean everyField;
     private final List<String> usual;
     private final Map<List<String>, Map<String, Float>> resolved = new HashMap<>();
+    private int clauses;
 
     Leaves(QueryParser parser, JsonNode options, boolean simple) {
         String listing = options.has("default_field") ? "default_field" : "fields";
@@ -150,6 +151,10 @@ final class Leaves {
     }
 
     private Map<String, Float> fieldsOf(@Nullable String field) {
+        // Clauses on fields that the mapping lacks count too, since each can nest Lucene's query deeper.
+        if (++clauses > Query.MAX_CLAUSES) {
+            throw Failure.invalid("a query string may have at most " + Query.MAX_CLAUSES + " clauses");
+        }
         return resolved.computeIfAbsent(field == null ? usual : List.of(field), listed -> {
             Map<String, Float> fields = new TreeMap<>(parser.fieldsOf(listed));
             fields.keySet()

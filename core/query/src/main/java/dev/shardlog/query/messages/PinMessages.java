@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * A pin belongs to the token that opened it. One that an indexer lacks is {@code NOT_FOUND}.
  */
 public final class PinMessages {
+    /** How an indexer refuses a pin past its limits. It is not transient, so that no hedge waits for room. */
+    public static final Failure.Kind FULL = Failure.Kind.CONFLICT;
+
     private PinMessages() {}
 
     /** @param keepMillis for how long from now the pin is wanted; 0 for as long as was last asked */

@@ -29,6 +29,8 @@ public record SortOrder(By by, SearchColumn column, boolean descending, boolean 
         SCORE,
         ID,
         DOC,
+        /** Like {@link #DOC}, by the hash alone, which spares reading ids. Only a scroll can go on in the midst of its ties. */
+        HASH,
         COLUMN
     }
 

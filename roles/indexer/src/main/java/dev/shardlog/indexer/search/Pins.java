@@ -65,7 +65,7 @@ public final class Pins {
                                     .count()
                             >= MOST_FOR_A_TOKEN) {
                 throw new Failure(
-                        Failure.Kind.OVERLOADED,
+                        PinMessages.FULL,
                         "an indexer keeps at most " + MOST + " scrolls and points in time, and " + MOST_FOR_A_TOKEN
                                 + " for one token; close some");
             }
@@ -86,7 +86,7 @@ public final class Pins {
         if (!wanted || heapBytes() > mostBytes) {
             closeIf(pin::equals);
             throw new Failure(
-                    Failure.Kind.OVERLOADED,
+                    PinMessages.FULL,
                     "scrolls and points in time fill the memory that an indexer has for them; close some");
         }
     }

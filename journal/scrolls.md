@@ -1,0 +1,23 @@
+# Scrolls and points in time
+
+**The problem.** The scan, scroll and reindex helpers of OpenSearch's Python and JavaScript clients, and elasticdump, all need `?scroll`. Indexers kept nothing between
+requests, and a view that is held keeps every later revision of the columns that change in place. Those count against the store's budget, so a slow export would have turned price changes into full indexing.
+
+None of the options below was built twice; the losers were ruled out on paper.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What is held | The view itself | Grows with the feed for as long as the scroll lasts |
+| | Nothing: `search_after` on the newest views | No snapshot. A document whose price changes is skipped or repeated |
+| | **A detached view,** with one copy of each column that has changed | A fixed cost, but for replaced rows, which are counted each second |
+| Where the cursor is | In the id | Any page could be repeated. But a script that keeps sending its first id, which works on OpenSearch, would loop for ever |
+| | On the gateway | Fails behind a load balancer |
+| | **On the first indexer that holds a view** | Two more round trips a page. The scroll needs that node anyway |
+| What `_doc` is | The place in a segment | Differs between replicas, so `search_after` on it could skip |
+| | The 32-bit hash that orders ties | A million documents have about a hundred pairs that share one, and `search_after` skips ties |
+| | **That hash, and 21 more bits of the id and the index** | The same everywhere, and JavaScript can hold it |
+
+The cursor moves last, once the page has been worded. If that step's outcome cannot be learnt, the client gets a 404 and not a 503, since a retry could skip a page.
+
+**What it costs.** Each page goes through the matches again, so a whole scroll is quadratic in them, with a small constant. [Storefront search](storefront-search.md) has timings.
+An order by place within the pinned views would make it linear, and is the next step if exports of tens of millions matter.
