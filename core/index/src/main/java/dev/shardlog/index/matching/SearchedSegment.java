@@ -6,7 +6,6 @@ import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.columns.View;
 import java.io.IOException;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.apache.lucene.index.LeafReader;
@@ -29,14 +28,14 @@ public final class SearchedSegment {
     private final View.Leaf leaf;
     private final int place;
     private final SegmentCache cache;
-    private final Map<Object, SegmentCache.Entry> entries;
+    private final SegmentCache.Slot slot;
 
     /** @param place among the segments of the search */
     public SearchedSegment(View.Leaf leaf, int place, SegmentCache cache) {
         this.leaf = leaf;
         this.place = place;
         this.cache = cache;
-        this.entries = cache.entriesOf(leaf.segment().reader());
+        this.slot = cache.slotOf(leaf.segment().reader());
     }
 
     public View.Leaf leaf() {
@@ -58,13 +57,12 @@ public final class SearchedSegment {
 
     /** Only for what follows from the segment as it was built. */
     public <T> T cached(Object key, IOSupplier<T> loader, ToLongFunction<T> bytes) throws IOException {
-        return cache.get(entries, key, loader, bytes);
+        return cache.get(slot, key, loader, bytes);
     }
 
     /** As it was built. See {@link #changed}. */
     public Postings postings(Term term) throws IOException {
-        // The key is the caller's to choose, and may far outweigh the postings.
-        return cached(term, () -> Postings.load(reader(), term), loaded -> loaded.bytes() + term.ramBytesUsed());
+        return cached(term, () -> Postings.load(reader(), term), Postings::bytes);
     }
 
     /** The documents whose values of a field may differ from the postings. */
@@ -75,7 +73,7 @@ public final class SearchedSegment {
 
     /** False if no document has the field. */
     public boolean mayHave(String field) {
-        return reader().getFieldInfos().fieldInfo(field) != null || leaf.changing(field) != null;
+        return leaf.changing(field) != null || reader().getFieldInfos().fieldInfo(field) != null;
     }
 
     /** It is empty if the field has the other form: an index may have gained it since the search was planned. */
@@ -106,13 +104,13 @@ public final class SearchedSegment {
     @SuppressWarnings("unchecked")
     <T> @Nullable T onDemand(Object key, long without, long price, IOSupplier<T> loader, ToLongFunction<T> bytes)
             throws IOException {
-        Object loaded = cache.peek(entries, key);
+        Object loaded = cache.peek(slot, key);
         if (loaded != null) {
             return (T) loaded;
         }
         boolean due = without >= price
                 || (demandFor(key).getAndUpdate(spent -> spent >= price ? 0 : spent + without) >= price
-                        && !cache.isLoading(entries, key));
+                        && !cache.isLoading(slot, key));
         return due ? cached(key, loader, bytes) : null;
     }
 

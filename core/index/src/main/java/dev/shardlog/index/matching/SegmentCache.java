@@ -1,53 +1,173 @@
 package dev.shardlog.index.matching;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.ToLongFunction;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
+import java.util.function.ToLongFunction;
 
 /**
  * Bounds what one indexer keeps of its segments in a form that is quick to search: postings, columns and the like, and never
- * an answer. An entry goes with its segment, or when room is needed and it has not been used for a whole turn. Any thread
- * may call. A search misses dozens of times on new segments, so misses share no lock either.
+ * an answer. Any thread may call.
+ *
+ * <p>It is a table with a {@link Row} for each key and a {@link Slot} for each segment. A search asks every segment for the same
+ * keys, so it waits for memory to find a row only once. A value goes with its segment. A row goes when room is needed and it has
+ * not been used for a whole turn.
  */
 public final class SegmentCache {
-    /** What an entry takes besides its arrays. */
-    private static final int ENTRY_BYTES = 320;
+    /** What a row takes besides its arrays. */
+    private static final int ROW_BYTES = 256;
+
+    private static final int SLOT_BYTES = 24;
+
+    /** What a value takes besides its arrays. */
+    private static final int VALUE_BYTES = 160;
+
+    /** Rows grow by this many slots. */
+    private static final int SLOTS_AT_ONCE = 16;
 
     /** It may be over its bound by one part in this many, while a thread is evicting. */
     private static final int SLACK = 16;
 
     private volatile long mostBytes;
-    private final Map<IndexReader.CacheKey, Map<Object, Entry>> bySegment = new ConcurrentHashMap<>();
+    private final Map<Object, Row> rows = new ConcurrentHashMap<>();
+    private final Map<IndexReader.CacheKey, Slot> slots = new ConcurrentHashMap<>();
+    private final BitSet takenSlots = new BitSet();
     private final AtomicLong bytes = new AtomicLong();
 
-    /** Guards the two iterators, which say how far eviction has come. */
+    /** Guards the iterator, which says how far eviction has come. */
     private final ReentrantLock evicting = new ReentrantLock();
 
-    private Iterator<Map<Object, Entry>> nextSegments = Collections.emptyIterator();
-    private Iterator<Entry> nextEntries = Collections.emptyIterator();
+    private Iterator<Row> nextRows = Collections.emptyIterator();
 
-    /** Threads that miss it together load it once. */
-    static final class Entry {
-        private final Map<Object, Entry> siblings;
+    /** One segment's place in every row. Another segment gets its number only when it has been emptied. */
+    static final class Slot {
+        private final int number;
+        private final Set<Row> filled = ConcurrentHashMap.newKeySet();
+        private volatile boolean closed;
+
+        private Slot(int number) {
+            this.number = number;
+        }
+    }
+
+    /** Stands in for a value, so that threads that miss it together load it once. */
+    private static final class Loading {
+        private @Nullable Object value;
+
+        synchronized Object await(IOSupplier<?> loader) throws IOException {
+            if (value == null) {
+                value = loader.get();
+            }
+            return value;
+        }
+    }
+
+    /** What the segments have under one key. Reading takes no lock. */
+    private final class Row {
         private final Object key;
-        private volatile @Nullable Object value;
-        private boolean used;
-        private long bytes;
+        private volatile AtomicReferenceArray<@Nullable Object> values = new AtomicReferenceArray<>(0);
+        private @Nullable Slot[] owners = new Slot[0];
+        private long[] sizes = new long[0];
+        private int filled;
+        private long rowBytes;
+        private boolean dropped;
+        private boolean used = true;
 
-        private Entry(Map<Object, Entry> siblings, Object key) {
-            this.siblings = siblings;
+        Row(Object key) {
             this.key = key;
+            count(ROW_BYTES + (key instanceof Accountable sized ? sized.ramBytesUsed() : 0));
+        }
+
+        private void count(long more) {
+            rowBytes += more;
+            bytes.addAndGet(more);
+        }
+
+        @Nullable
+        Object get(Slot slot) {
+            AtomicReferenceArray<@Nullable Object> all = values;
+            return slot.number < all.length() ? all.get(slot.number) : null;
+        }
+
+        /** The slot's value, or what will bring it. */
+        synchronized Object claim(Slot slot) {
+            Object known = get(slot);
+            if (known != null) {
+                return known;
+            }
+
+            Loading loading = new Loading();
+            if (dropped) {
+                return loading;
+            }
+            // In this order, a segment that is closing either finds this row or is seen to be closed.
+            slot.filled.add(this);
+            if (!slot.closed) {
+                reach(slot);
+                owners[slot.number] = slot;
+                filled++;
+                values.set(slot.number, loading);
+            }
+            return loading;
+        }
+
+        private void reach(Slot slot) {
+            if (slot.number >= owners.length) {
+                int length = (slot.number / SLOTS_AT_ONCE + 1) * SLOTS_AT_ONCE;
+                AtomicReferenceArray<@Nullable Object> longer = new AtomicReferenceArray<>(length);
+                for (int i = 0; i < owners.length; i++) {
+                    longer.setPlain(i, values.get(i));
+                }
+                count((long) SLOT_BYTES * (length - owners.length));
+                values = longer;
+                owners = Arrays.copyOf(owners, length);
+                sizes = Arrays.copyOf(sizes, length);
+            }
+        }
+
+        synchronized void fill(Slot slot, Loading loading, Object value, long size) {
+            if (!dropped && loading.equals(get(slot))) {
+                values.set(slot.number, value);
+                sizes[slot.number] = size;
+                count(size);
+                used = true;
+            }
+        }
+
+        synchronized void clear(Slot slot) {
+            if (!dropped && get(slot) != null) {
+                values.set(slot.number, null);
+                owners[slot.number] = null;
+                count(-sizes[slot.number]);
+                sizes[slot.number] = 0;
+                if (--filled == 0) {
+                    drop();
+                }
+            }
+        }
+
+        synchronized void drop() {
+            dropped = true;
+            rows.remove(key, this);
+            count(-rowBytes);
+            for (Slot owner : owners) {
+                if (owner != null) {
+                    owner.filled.remove(this);
+                }
+            }
         }
     }
 
@@ -64,49 +184,56 @@ public final class SegmentCache {
         return bytes.get();
     }
 
-    Map<Object, Entry> entriesOf(LeafReader segment) {
+    Slot slotOf(LeafReader segment) {
         IndexReader.CacheHelper core = segment.getCoreCacheHelper();
-        Map<Object, Entry> known = bySegment.get(core.getKey());
+        Slot known = slots.get(core.getKey());
         return known != null
                 ? known
-                : bySegment.computeIfAbsent(core.getKey(), first -> {
+                : slots.computeIfAbsent(core.getKey(), first -> {
                     core.addClosedListener(this::forget);
-                    return new ConcurrentHashMap<>();
+                    synchronized (takenSlots) {
+                        int free = takenSlots.nextClearBit(0);
+                        takenSlots.set(free);
+                        return new Slot(free);
+                    }
                 });
     }
 
     /** Null unless it has been loaded. */
     @Nullable
-    Object peek(Map<Object, Entry> entries, Object key) {
-        Entry entry = entries.get(key);
-        if (entry != null && !entry.used) {
-            entry.used = true;
+    Object peek(Slot slot, Object key) {
+        Row row = rows.get(key);
+        if (row == null) {
+            return null;
         }
-        return entry == null ? null : entry.value;
+        if (!row.used) {
+            row.used = true;
+        }
+        Object value = row.get(slot);
+        return value instanceof Loading ? null : value;
     }
 
-    boolean isLoading(Map<Object, Entry> entries, Object key) {
-        return entries.containsKey(key);
+    boolean isLoading(Slot slot, Object key) {
+        Row row = rows.get(key);
+        return row != null && row.get(slot) != null;
     }
 
     @SuppressWarnings("unchecked")
-    <T> T get(Map<Object, Entry> entries, Object key, IOSupplier<T> loader, ToLongFunction<T> size) throws IOException {
-        Object value = peek(entries, key);
-        if (value != null) {
-            return (T) value;
+    <T> T get(Slot slot, Object key, IOSupplier<T> loader, ToLongFunction<T> size) throws IOException {
+        Object known = peek(slot, key);
+        if (known != null) {
+            return (T) known;
         }
-        Entry entry = entries.computeIfAbsent(key, first -> new Entry(entries, key));
-        synchronized (entry) {
-            if (entry.value == null) {
-                T loaded = loader.get();
-                entry.bytes = ENTRY_BYTES + size.applyAsLong(loaded);
-                bytes.addAndGet(entry.bytes);
-                entry.used = true;
-                entry.value = loaded;
-            }
+
+        Row row = rows.computeIfAbsent(key, Row::new);
+        Object claimed = row.claim(slot);
+        if (!(claimed instanceof Loading loading)) {
+            return (T) claimed;
         }
+        T value = (T) loading.await(loader);
+        row.fill(slot, loading, value, VALUE_BYTES + size.applyAsLong(value));
         makeRoom();
-        return (T) requireNonNull(entry.value);
+        return value;
     }
 
     /** One thread evicts, and the others go on unless it has fallen far behind. */
@@ -117,18 +244,16 @@ public final class SegmentCache {
             return;
         }
         try {
-            // Searches mark entries as it goes, so after two turns it spares none.
+            // Searches mark rows as it goes, so after two turns it spares none.
             for (int turns = 0; bytes.get() > mostBytes && turns <= 3; ) {
-                if (nextEntries.hasNext()) {
-                    Entry entry = nextEntries.next();
-                    if (!entry.used || turns > 2) {
-                        drop(entry);
+                if (nextRows.hasNext()) {
+                    Row row = nextRows.next();
+                    if (!row.used || turns > 2) {
+                        row.drop();
                     }
-                    entry.used = false;
-                } else if (nextSegments.hasNext()) {
-                    nextEntries = nextSegments.next().values().iterator();
+                    row.used = false;
                 } else {
-                    nextSegments = bySegment.values().iterator();
+                    nextRows = rows.values().iterator();
                     turns++;
                 }
             }
@@ -138,17 +263,13 @@ public final class SegmentCache {
     }
 
     private void forget(IndexReader.CacheKey segment) {
-        Map<Object, Entry> entries = bySegment.remove(segment);
-        if (entries != null) {
-            entries.values().forEach(this::drop);
-            // An iterator may still lead to it.
-            entries.clear();
-        }
-    }
-
-    private void drop(Entry entry) {
-        if (entry.value != null && entry.siblings.remove(entry.key, entry)) {
-            bytes.addAndGet(-entry.bytes);
+        Slot slot = slots.remove(segment);
+        if (slot != null) {
+            slot.closed = true;
+            slot.filled.forEach(row -> row.clear(slot));
+            synchronized (takenSlots) {
+                takenSlots.clear(slot.number);
+            }
         }
     }
 }
