@@ -19,8 +19,7 @@ public final class ColumnReader {
 
     private final Column column;
     private final Undo undo;
-    private Entries entries = new Entries();
-    private Entries spare = new Entries();
+    
     private @Nullable SortedSetDocValues builtTerms;
     private BuiltValues.@Nullable Cursor files;
 
@@ -33,17 +32,19 @@ public final class ColumnReader {
         return column;
     }
 
-    /** Gives the values of some rising documents, in batches that divide no document's. */
+    /** Gives the values of some rising documents, in batches that divide no document's. Each lasts for its call. */
     public void read(int[] docs, int count, IOConsumer<Entries> batches) throws IOException {
+        Entries entries = Entries.borrow();
         for (int from = 0; from < count; ) {
-            int to = readNow(docs, from, Math.min(count, from + BATCH));
+            int to = readNow(docs, from, Math.min(count, from + BATCH), entries);
             List<OldValues> patches = undo.afterReading();
             for (int i = patches.size() - 1; i >= 0; i--) {
-                putBack(patches.get(i), docs, from, to);
+                entries = putBack(patches.get(i), docs, from, to, entries);
             }
             from = to;
             batches.accept(entries);
         }
+        entries.giveBack();
     }
 
     /** Gives the values of every document that has some. */
@@ -63,7 +64,7 @@ public final class ColumnReader {
         }
     }
 
-    private int readNow(int[] docs, int from, int to) throws IOException {
+    private int readNow(int[] docs, int from, int to, Entries entries) throws IOException {
         Cells cells = column.cells();
         if (cells != null) {
             return cells.read(docs, from, to, entries);
@@ -101,7 +102,9 @@ public final class ColumnReader {
         return true;
     }
 
-    private void putBack(OldValues patch, int[] docs, int from, int to) {
+    /** Returns the same entries, or others that it has borrowed in exchange. */
+    private static Entries putBack(OldValues patch, int[] docs, int from, int to, Entries entries) {
+        Entries spare = entries;
         int[] changed = patch.docs();
         int copied = -1;
         for (int i = DocSet.seek(changed, 0, changed.length, docs[from]);
@@ -113,7 +116,7 @@ public final class ColumnReader {
             }
             if (copied < 0) {
                 copied = 0;
-                spare.size = 0;
+                spare = Entries.borrow();
             }
             int first = DocSet.seek(entries.docs, copied, entries.size, doc);
             spare.addAll(entries, copied, first);
@@ -123,11 +126,10 @@ public final class ColumnReader {
             copied = DocSet.seek(entries.docs, first, entries.size, doc + 1);
         }
         if (copied >= 0) {
-            Entries patched = spare;
-            patched.addAll(entries, copied, entries.size);
-            spare = entries;
-            entries = patched;
+            spare.addAll(entries, copied, entries.size);
+            entries.giveBack();
         }
+        return spare;
     }
 
     /** Its bytes last until the next call. */

@@ -33,7 +33,7 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
         if (built == null || similarity == null) {
             return built;
         }
-        return segment.reader().getFieldInfos().fieldInfo(term.field()).hasNorms()
+        return postings.hasNorms()
                 ? new Scored(segment, built, postings, term.field(), similarity)
                 : new ConstantClause(same -> built, similarity.score(1, NO_NORM)).open(segment);
     }
@@ -41,10 +41,12 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
     private static final class Scored extends ScoringMatcher {
         private final Postings postings;
         private final Similarity.SimScorer similarity;
-        private final ColumnReader norms;
+        private final SearchedSegment segment;
+        private final String field;
         private final float best;
         private final float usual;
         private final @Nullable Matcher peaks;
+        private @Nullable ColumnReader norms;
         private int scored;
         private int firstRepeated;
         private int nextRepeated;
@@ -54,10 +56,11 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
             super(docs);
             this.postings = postings;
             this.similarity = similarity;
-            this.norms = segment.norms(field);
+            this.segment = segment;
+            this.field = field;
             Peaks found = postings.docs().count() < FEW
                     ? null
-                    : postings.peaks(() -> Peaks.of(postings, norms, similarity, segment.maxDoc()));
+                    : postings.peaks(() -> Peaks.of(postings, segment.norms(field), similarity, segment.maxDoc()));
             this.best = found == null
                     ? similarity.score(postings.mostFrequency(), 0)
                     : found.bestScore(found.all(), similarity);
@@ -69,6 +72,7 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
         public void score(Window matches, float[] scores) throws IOException {
             int[] docs = matches.docs();
             int[] repeated = postings.repeated();
+            norms = norms != null ? norms : segment.norms(field);
             scored = 0;
             firstRepeated = DocSet.gallop(repeated, firstRepeated, repeated.length, matches.base());
             nextRepeated = firstRepeated;

@@ -29,6 +29,8 @@ final class LiveCounts {
 
     private record SizeKey(String field) {}
 
+    private record WholeSizeKey(String field) {}
+
     private interface Batches {
         void take(int[] docs, int count) throws IOException;
     }
@@ -69,9 +71,16 @@ final class LiveCounts {
         }
         return switch (docs) {
             case DocSet.Marked marked -> FixedBitSet.intersectionCount(marked.bits(), live);
-            case DocSet.Listed(int[] listed) ->
-                Arrays.stream(listed).filter(live::get).count();
+            case DocSet.Listed(int[] listed) -> markedAmong(live.getBits(), listed);
         };
+    }
+
+    private static long markedAmong(long[] words, int[] docs) {
+        long count = 0;
+        for (int doc : docs) {
+            count += (words[doc >> 6] >>> doc) & 1;
+        }
+        return count;
     }
 
     static Statistics.Size size(SearchedSegment segment, String field) throws IOException {
@@ -100,9 +109,15 @@ final class LiveCounts {
     }
 
     private static Statistics.Size builtSize(SearchedSegment segment, String field) throws IOException {
-        Terms terms = Terms.getTerms(segment.reader(), field);
-        if (terms.getDocCount() == 0 || segment.leaf().liveCount() == segment.maxDoc()) {
-            return new Statistics.Size(terms.getDocCount(), terms.getSumTotalTermFreq());
+        Statistics.Size whole = segment.cached(
+                new WholeSizeKey(field),
+                () -> {
+                    Terms terms = Terms.getTerms(segment.reader(), field);
+                    return new Statistics.Size(terms.getDocCount(), terms.getSumTotalTermFreq());
+                },
+                any -> 0);
+        if (whole.documents() == 0 || segment.leaf().liveCount() == segment.maxDoc()) {
+            return whole;
         }
         return segment.cached(new SizeKey(field), () -> new FieldSize(segment.reader(), field), FieldSize::bytes)
                 .among(segment.reader(), segment.leaf().live());

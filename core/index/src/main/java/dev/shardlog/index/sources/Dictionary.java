@@ -1,5 +1,9 @@
 package dev.shardlog.index.sources;
 
+import java.util.WeakHashMap;
+import java.util.Map;
+import java.nio.ByteBuffer;
+import java.lang.ref.WeakReference;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.github.luben.zstd.Zstd;
@@ -30,13 +34,31 @@ public final class Dictionary {
 
     private static final Deque<ZstdDecompressCtx> WITHOUT = new ConcurrentLinkedDeque<>();
 
+    /** Those that files have been opened with, each for as long as it is in use, since it holds its own key. */
+    private static final Map<ByteBuffer, WeakReference<Dictionary>> OPEN = new WeakHashMap<>();
+
     private final byte[] bytes;
+    private final ByteBuffer key;
     private final @Nullable ZstdDictDecompress forReading;
     private @Nullable ZstdDictCompress forWriting;
 
     Dictionary(byte[] bytes) {
         this.bytes = bytes;
+        this.key = ByteBuffer.wrap(bytes);
         this.forReading = bytes.length == 0 ? null : new ZstdDictDecompress(bytes);
+    }
+
+    /** Most segments carry the same dictionary, and one copy of it stays in the processor's cache. */
+    static Dictionary shared(byte[] bytes) {
+        synchronized (OPEN) {
+            WeakReference<Dictionary> known = OPEN.get(ByteBuffer.wrap(bytes));
+            Dictionary dictionary = known == null ? null : known.get();
+            if (dictionary == null) {
+                dictionary = new Dictionary(bytes);
+                OPEN.put(dictionary.key, new WeakReference<>(dictionary));
+            }
+            return dictionary;
+        }
     }
 
     /** {@link #NONE} if the samples teach nothing. */

@@ -66,7 +66,7 @@ public final class SourceFile implements Closeable {
         for (int left = in.readVInt(); left > 0; left--) {
             byte[] bytes = new byte[in.readVInt()];
             in.readBytes(bytes, 0, bytes.length);
-            dictionaries.add(bytes.length == 0 ? Dictionary.NONE : new Dictionary(bytes));
+            dictionaries.add(bytes.length == 0 ? Dictionary.NONE : Dictionary.shared(bytes));
         }
     }
 
