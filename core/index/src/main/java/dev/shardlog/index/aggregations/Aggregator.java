@@ -122,13 +122,12 @@ public final class Aggregator {
     }
 
     void read(FieldReader values, Matches.Run run, Window scratch, IOConsumer<Entries> batches) throws IOException {
-        boolean listed = run.words().length == 0;
-        int[] docs = listed ? run.docs() : run.into(scratch).docs();
-        int count = listed ? docs.length : scratch.size();
-        budget.spend(count);
-        values.read(docs, count, batch -> {
-            budget.spend(batch.size);
-            batches.accept(batch);
+        run.list(scratch, (docs, count) -> {
+            budget.spend(count);
+            values.read(docs, count, batch -> {
+                budget.spend(batch.size);
+                batches.accept(batch);
+            });
         });
     }
 

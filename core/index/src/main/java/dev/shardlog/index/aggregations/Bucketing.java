@@ -24,6 +24,9 @@ record Bucketing(
         Grouping grouping) {
     static final int BUCKET_BYTES = 128;
 
+    /** Fewer documents are counted sooner than a {@link Shortcut} is found. */
+    private static final int FEW = 512;
+
     /** A bucket, by its number in a {@link Grouping}. */
     record Chosen(int number, Bucket counted) {}
 
@@ -46,16 +49,34 @@ record Bucketing(
                 docs.parts(),
                 grouping.isShared() ? docs.count() : 0,
                 () -> new Counts(grouping, docs.count(), aggregator.budget),
-                (part, counts) -> {
-                    FieldReader values = aggregator.open(part, column, missing);
-                    Grouping.Grouper grouper = grouping.open(part.segment(), values);
-                    Window scratch = new Window();
-                    for (Matches.Run run : part.runs()) {
-                        aggregator.read(values, run, scratch, batch -> counts.add(grouper.group(batch)));
-                    }
-                });
+                (part, counts) -> count(part, counts, docs.count() >= FEW));
+
         shares.subList(1, shares.size()).forEach(shares.getFirst()::absorb);
         return shares.getFirst();
+    }
+
+    private void count(Matches.Part part, Counts counts, boolean many) throws IOException {
+        FieldReader values = aggregator.open(part, column, missing);
+        Shortcut shortcut = many && values.isDirect() ? grouping.shortcut(part.segment(), values.column()) : null;
+        Grouping.Grouper grouper = grouping.open(part.segment(), values);
+        Window scratch = new Window();
+        for (Matches.Run run : part.runs()) {
+            if (shortcut == null) {
+                aggregator.read(values, run, scratch, batch -> counts.add(grouper.group(batch)));
+                continue;
+            }
+            run.list(scratch, (docs, count) -> {
+                aggregator.budget.spend(2L * count);
+                counts.add(docs, count, shortcut, (unknown, size) -> {
+                    values.read(unknown, size, batch -> {
+                        Entries grouped = grouper.group(batch);
+                        counts.add(grouped);
+                        shortcut.learn(grouped);
+                    });
+                    shortcut.learnt(unknown, size);
+                });
+            });
+        }
     }
 
     List<Bucket> descend(List<Chosen> chosen, List<Aggregation> children, Matches docs) throws IOException {

@@ -1,18 +1,32 @@
 package dev.shardlog.index.aggregations;
 
+import static dev.shardlog.index.aggregations.Shortcut.FIRST;
+import static dev.shardlog.index.aggregations.Shortcut.NONE;
+import static dev.shardlog.index.aggregations.Shortcut.UNKNOWN;
+import static org.apache.lucene.util.BitUtil.VH_LE_LONG;
+
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.matching.Budget;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.util.ArrayUtil;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.util.LongHeap;
 
-/** The documents in each bucket of a {@link Grouping}: in an array, unless a few documents would pay for a large one. */
+/**
+ * The documents in each bucket of a {@link Grouping}, by the codes of a {@link Shortcut}. The lowest byte of each count is in an
+ * array, which so stays in the processor's cache even for 200,000 brands. The rest is in a map, and so is all of it where a few
+ * documents would pay for a large array.
+ */
 final class Counts {
-    private static final int BUCKETS_PER_DOCUMENT = 16;
-    private static final int SPARSE_BYTES = 32;
+    private static final int BUCKETS_PER_DOCUMENT = 128;
+    private static final int MAPPED_BYTES = 32;
+    private static final int BATCH = 512;
+    private static final int CARRY = 1 << Byte.SIZE;
+    private static final long EACH_BYTE = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x80 * EACH_BYTE;
 
     /** Returns the least count that it still wants to hear of. */
     interface Visitor {
@@ -21,52 +35,97 @@ final class Counts {
 
     private final Grouping grouping;
     private final Budget budget;
-    private final @Nullable IntIntHashMap sparse;
-    private int[] dense = new int[0];
+    private final boolean sparse;
+    private final IntIntHashMap mapped = new IntIntHashMap();
+    private byte[] low = new byte[0];
+    private int[] codes = new int[0];
+    private int[] unknown = new int[0];
+
+    /** With the documents that a shortcut has found in no bucket. */
     private long sum;
 
     Counts(Grouping grouping, long documents, Budget budget) {
         this.grouping = grouping;
         this.budget = budget;
-        this.sparse = grouping.size() > BUCKETS_PER_DOCUMENT * documents ? new IntIntHashMap() : null;
+        this.sparse = grouping.size() > BUCKETS_PER_DOCUMENT * documents;
     }
 
     void add(Entries grouped) {
         long[] buckets = grouped.values;
-        sum += grouped.size;
-        if (sparse != null) {
-            int before = sparse.size();
-            for (int i = 0; i < grouped.size; i++) {
-                sparse.addTo((int) buckets[i], 1);
-            }
-            budget.hold((long) SPARSE_BYTES * (sparse.size() - before));
-            return;
+        byte[] counts = withRoom();
+        for (int i = 0, size = grouped.size; i < size; i++) {
+            addOne(counts, FIRST + (int) buckets[i]);
         }
-        int[] counts = withRoom();
-        for (int i = 0; i < grouped.size; i++) {
-            counts[(int) buckets[i]]++;
+        sum += grouped.size;
+    }
+
+    /** Counts the documents that a shortcut knows, and hands on the others. */
+    void add(int[] docs, int count, Shortcut shortcut, Matches.Listed others) throws IOException {
+        codes = ArrayUtil.growNoCopy(codes, BATCH);
+        unknown = ArrayUtil.growNoCopy(unknown, 2 * BATCH);
+        int left = 0;
+        for (int from = 0; from < count; from += BATCH) {
+            int size = Math.min(BATCH, count - from);
+            shortcut.codesOf(docs, from, size, codes);
+            left = addCodes(docs, from, size, left);
+            if (left >= (from + size < count ? BATCH : 1)) {
+                sum -= left;
+                others.accept(unknown, left);
+                left = 0;
+            }
+        }
+        sum += count;
+    }
+
+    /** Returns how many documents are unknown, with those that were before. */
+    private int addCodes(int[] docs, int from, int size, int before) {
+        byte[] counts = withRoom();
+        int[] batch = codes;
+        int left = before;
+        for (int i = 0; i < size; i++) {
+            if (batch[i] == UNKNOWN) {
+                unknown[left++] = docs[from + i];
+            } else {
+                addOne(counts, batch[i]);
+            }
+        }
+        return left;
+    }
+
+    private void addOne(byte[] counts, int code) {
+        if (sparse) {
+            map(code, 1);
+        } else if (++counts[code] == 0) {
+            map(code, CARRY);
         }
     }
 
-    private int[] withRoom() {
-        int size = grouping.size();
-        if (dense.length < size) {
-            int length = ArrayUtil.oversize(size, Integer.BYTES);
-            budget.hold(4L * (length - dense.length));
-            dense = Arrays.copyOf(dense, length);
+    private void map(int code, int more) {
+        if (more > 0 && mapped.addTo(code, more) == more) {
+            budget.hold(MAPPED_BYTES);
         }
-        return dense;
+    }
+
+    private byte[] withRoom() {
+        int size = FIRST + grouping.size();
+        if (!sparse && low.length < size) {
+            int length = Math.ceilDiv(size + low.length / 4, Long.BYTES) * Long.BYTES;
+            budget.hold(length - low.length);
+            low = Arrays.copyOf(low, length);
+        }
+        return low;
     }
 
     void absorb(Counts other) {
-        sum += other.sum;
-        int[] counts = sparse == null ? withRoom() : dense;
+        sum += other.sum();
+        byte[] counts = withRoom();
         other.forEach((bucket, count) -> {
-            if (sparse != null) {
-                sparse.addTo(bucket, count);
-            } else {
-                counts[bucket] += count;
+            int code = FIRST + bucket;
+            int both = count + lowOf(code);
+            if (!sparse) {
+                counts[code] = (byte) both;
             }
+            map(code, both - lowOf(code));
             return 1;
         });
     }
@@ -76,38 +135,77 @@ final class Counts {
         IntArrayList others = new IntArrayList();
         forEach((bucket, count) -> {
             if (!wanted.test(bucket)) {
-                others.add(bucket);
+                others.add(FIRST + bucket);
                 sum -= count;
             }
             return 1;
         });
-        for (int bucket : others.toArray()) {
-            if (sparse != null) {
-                sparse.remove(bucket);
-            } else {
-                dense[bucket] = 0;
+        for (int code : others.toArray()) {
+            mapped.remove(code);
+            if (!sparse) {
+                low[code] = 0;
             }
         }
     }
 
     /** Of all buckets. */
     long sum() {
-        return sum;
+        return sum - mapped.get(NONE) - lowOf(NONE);
     }
 
     int of(int bucket) {
-        return sparse != null ? sparse.get(bucket) : bucket < dense.length ? dense[bucket] : 0;
+        return mapped.get(FIRST + bucket) + lowOf(FIRST + bucket);
+    }
+
+    private int lowOf(int code) {
+        return code < low.length ? Byte.toUnsignedInt(low[code]) : 0;
     }
 
     /** Visits those that have documents. */
     void forEach(Visitor visitor) {
-        if (sparse != null) {
-            sparse.forEach(entry -> visitor.visit(entry.key, entry.value));
+        int least = 1;
+        for (IntIntHashMap.IntIntCursor entry : mapped) {
+            int count = entry.value + lowOf(entry.key);
+            if (entry.key >= FIRST && count >= least) {
+                least = Math.max(1, visitor.visit(entry.key - FIRST, count));
+            }
         }
-        int[] counts = dense;
-        for (int bucket = 0, least = 1; bucket < counts.length; bucket++) {
-            if (counts[bucket] >= least) {
-                least = Math.max(1, visitor.visit(bucket, counts[bucket]));
+
+        for (int first = nextEight(0, least); first < low.length; first = nextEight(first + Long.BYTES, least)) {
+            for (int code = Math.max(FIRST, first); code < first + Long.BYTES; code++) {
+                if (lowOf(code) >= least && !mapped.containsKey(code)) {
+                    least = Math.max(1, visitor.visit(code - FIRST, lowOf(code)));
+                }
+            }
+        }
+    }
+
+    /** Passes over bytes, eight at a time, that are all below a count. */
+    private int nextEight(int from, int least) {
+        byte[] counts = low;
+        long lacking = (0x80 - Math.min(least, 0x80)) * EACH_BYTE;
+        for (int first = from; least < CARRY && first < counts.length; first += Long.BYTES) {
+            long eight = (long) VH_LE_LONG.get(counts, first);
+            if (((eight | (eight + lacking)) & HIGH_BITS) != 0) {
+                return first;
+            }
+        }
+        return counts.length;
+    }
+
+    /** Visits the few that have the most documents, and all that tie with the last of those. */
+    void forCommonest(int few, Visitor visitor) {
+        LongHeap greatest = new LongHeap(few);
+        IntArrayList candidates = new IntArrayList();
+        forEach((bucket, count) -> {
+            greatest.insertWithOverflow(count);
+            candidates.add(bucket);
+            return greatest.size() < few ? 1 : (int) greatest.top();
+        });
+        for (int i = 0; i < candidates.size(); i++) {
+            int count = of(candidates.get(i));
+            if (count >= greatest.top()) {
+                var _ = visitor.visit(candidates.get(i), count);
             }
         }
     }

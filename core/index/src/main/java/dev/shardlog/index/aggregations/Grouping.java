@@ -1,5 +1,7 @@
 package dev.shardlog.index.aggregations;
 
+import dev.shardlog.index.columns.ColumnReader;
+import org.jspecify.annotations.Nullable;
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.SearchedSegment;
@@ -14,6 +16,11 @@ interface Grouping {
     }
 
     Grouper open(SearchedSegment segment, FieldReader values) throws IOException;
+
+    /** A quicker way to count the documents of a column whose values need no converting, if it has one. */
+    default @Nullable Shortcut shortcut(SearchedSegment segment, ColumnReader values) throws IOException {
+        return null;
+    }
 
     /** Every bucket that has been given so far has a lower number. */
     int size();

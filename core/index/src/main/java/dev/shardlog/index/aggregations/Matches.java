@@ -1,5 +1,6 @@
 package dev.shardlog.index.aggregations;
 
+import java.io.IOException;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.Window;
 import java.util.ArrayList;
@@ -15,8 +16,21 @@ public final class Matches {
 
     private static final int RUN_BYTES = 64;
 
+    /** Takes some rising documents, and leaves them as they are. */
+    interface Listed {
+        void accept(int[] docs, int count) throws IOException;
+    }
+
     /** The documents of one window: a list, or else bits. */
     record Run(int base, int end, int[] docs, long[] words) {
+        void list(Window scratch, Listed listed) throws IOException {
+            if (words.length == 0) {
+                listed.accept(docs, docs.length);
+            } else {
+                listed.accept(into(scratch).docs(), scratch.size());
+            }
+        }
+
         Window into(Window window) {
             window.reset(base, end);
             if (words.length == 0) {

@@ -55,6 +55,11 @@ public final class TermDictionaries {
         private volatile Key[] keys = new Key[1];
         private volatile int size;
 
+        /** Stands for it in the keys of a cache, without keeping it. */
+        Object numbering() {
+            return numbering;
+        }
+
         int size() {
             return size;
         }

@@ -1,5 +1,6 @@
 package dev.shardlog.index.aggregations;
 
+import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.Budget;
@@ -43,6 +44,14 @@ record TermGrouping(
             VarHandle.acquireFence();
             return entries;
         };
+    }
+
+    @Override
+    public @Nullable Shortcut shortcut(SearchedSegment segment, ColumnReader values) throws IOException {
+        Column column = values.column();
+        return column.isPlain() && column.changed().count() == 0
+                ? new TermShortcut(segment, dictionary, column.builtTerms())
+                : null;
     }
 
     private int learn(ColumnReader terms, int number, AtomicIntegerArray built, IntIntHashMap others)

@@ -36,19 +36,26 @@ final class TermsAggregator {
         Comparator<Chosen> order = Comparator.comparing(Chosen::counted, terms.roughOrder());
         // One more than is wanted tells how many documents those left out can have.
         PriorityQueue<Chosen> worstFirst = new PriorityQueue<>(order.reversed());
-        boolean commonestFirst = terms.keepsCommonest();
-        shown.forEach((number, anywhere) -> {
+        Counts.Visitor offer = (number, anywhere) -> {
             Chosen bucket = source.choose(number, counts.of(number));
             if (worstFirst.size() <= wanted) {
                 worstFirst.add(bucket);
-                return 1;
-            }
-            if (order.compare(bucket, worstFirst.element()) < 0) {
+            } else if (order.compare(bucket, worstFirst.element()) < 0) {
                 worstFirst.remove();
                 worstFirst.add(bucket);
             }
-            return commonestFirst ? (int) worstFirst.element().counted().documents() : 1;
-        });
+            return 1;
+        };
+        if (!terms.keepsCommonest() || wanted >= Math.min(counts.sum(), source.grouping().size())) {
+            shown.forEach(offer);
+        } else {
+            counts.forCommonest(wanted + 1, offer);
+            if (worstFirst.size() <= wanted && terms.minDocuments() == 0) {
+                worstFirst.clear();
+                shown.forEach(offer);
+            }
+        }
+
         // A term with no documents may still be shown, so leaving one out is an error too.
         long error = worstFirst.size() > wanted
                 ? Math.max(1, worstFirst.remove().counted().documents())

@@ -92,6 +92,12 @@ public final class Column {
         return changed;
     }
 
+    /** Whether it is on the heap, with a cell for every document and at most one value in each. */
+    public boolean isPlain() {
+        Cells loaded = cells;
+        return loaded != null && loaded.isPlain();
+    }
+
     public boolean hasTerms() {
         return built.form() == BuiltValues.Form.TERMS;
     }

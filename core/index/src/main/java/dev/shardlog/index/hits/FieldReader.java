@@ -85,9 +85,14 @@ public final class FieldReader {
         return column;
     }
 
+    /** Whether it gives just what its {@link #column} does. */
+    public boolean isDirect() {
+        return convert == null && missing == null;
+    }
+
     /** Like {@link ColumnReader#read}. */
     public void read(int[] docs, int count, IOConsumer<Entries> batches) throws IOException {
-        if (convert == null && missing == null) {
+        if (isDirect()) {
             column.read(docs, count, batches);
             return;
         }
