@@ -40,7 +40,7 @@ final class HistogramAggregator {
                 histogram.column().isReal(),
                 histogram.offset(),
                 histogram.interval(),
-                aggregator.budget);
+                aggregator.budget).withShortcuts();
         return new Bucketing(aggregator, histogram.column(), histogram.missing(), steps).everyBucket(children, docs);
     }
 }

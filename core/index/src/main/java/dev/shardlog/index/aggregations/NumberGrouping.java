@@ -1,5 +1,11 @@
 package dev.shardlog.index.aggregations;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
+import dev.shardlog.index.columns.ColumnReader;
+import dev.shardlog.index.columns.Sketch;
+import dev.shardlog.index.columns.Scale;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.hits.FieldReader;
@@ -33,6 +39,9 @@ final class NumberGrouping implements Grouping, Grouping.Grouper {
     private final long[] greatest = new long[SLOTS];
     private final int[] bucketOf = new int[SLOTS];
 
+    /** For {@link StepShortcut}s. Null if it takes none. */
+    private @Nullable Map<Scale, char[]> byGrade;
+
     /** @param keys never falls as the number rises, and changes about once in each interval from the offset */
     NumberGrouping(LongUnaryOperator keys, boolean real, double offset, double interval, Budget budget) {
         this.keys = keys;
@@ -47,6 +56,24 @@ final class NumberGrouping implements Grouping, Grouping.Grouper {
     @Override
     public Grouper open(SearchedSegment segment, FieldReader values) {
         return this;
+    }
+
+    /** For keys that are quick to find for any number at all, and that many numbers share. */
+    NumberGrouping withShortcuts() {
+        byGrade = new HashMap<>();
+        return this;
+    }
+
+    @Override
+    public @Nullable Shortcut shortcut(SearchedSegment segment, ColumnReader values) {
+        Sketch sketch = values.sketch();
+        if (sketch == null || byGrade == null) {
+            return null;
+        }
+        return new StepShortcut(this, sketch, byGrade.computeIfAbsent(sketch.scale(), first -> {
+            budget.hold((long) Character.BYTES * Scale.GRADES);
+            return new char[Scale.GRADES];
+        }));
     }
 
     @Override
@@ -73,14 +100,23 @@ final class NumberGrouping implements Grouping, Grouping.Grouper {
         return entries;
     }
 
-    private int learn(int slot, long number) {
-        long key = keys.applyAsLong(number);
+    long keyOfNumber(long number) {
+        return keys.applyAsLong(number);
+    }
+
+    /** Only for a key that some document has, since every bucket is shown. */
+    int bucketOfKey(long key) {
         int bucket = buckets.getOrDefault(key, buckets.size());
         if (bucket == buckets.size()) {
             budget.hold(BUCKET_BYTES);
             buckets.put(key, bucket);
             keysByBucket.add(key);
         }
+        return bucket;
+    }
+
+    private int learn(int slot, long number) {
+        int bucket = bucketOfKey(keyOfNumber(number));
         boolean same = bucketOf[slot] == bucket;
         least[slot] = same ? Math.min(least[slot], number) : number;
         greatest[slot] = same ? Math.max(greatest[slot], number) : number;

@@ -1,5 +1,6 @@
 package dev.shardlog.index.columns;
 
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.internal.hppc.BitMixer;
@@ -27,12 +28,21 @@ final class Cells implements ValueSource {
     /** With more than this many of 64 documents to check, it is quicker to check them all. */
     private static final int MANY_IN_A_WORD = 16;
 
+    /** A smaller column is read whole sooner than a {@link Sketch} is put to use. */
+    private static final int LEAST_SKETCHED = 2048;
+
+    private static final int SAMPLES = 256;
+
     private final int @Nullable [] keys;
     private final Packed cells;
     private final @Nullable Packed pool;
     private final long bias;
     private volatile long lowest = Long.MAX_VALUE;
     private volatile long highest = Long.MIN_VALUE;
+    /** Null, with no grades, unless it is plain, large and wide. Both are set before it is shared. */
+    private @Nullable Scale scale;
+
+    private char[] grades = new char[0];
     private int keysUsed;
     private int poolUsed = 1;
 
@@ -60,7 +70,30 @@ final class Cells implements ValueSource {
         source.forEach(census);
         Cells cells = new Cells(maxDoc, census, growing);
         source.forEach(cells::put);
+        if (cells.isPlain() && maxDoc >= LEAST_SKETCHED && cells.cells.bytes() > (long) Character.BYTES * maxDoc) {
+            cells.grade(maxDoc);
+        }
         return cells;
+    }
+
+    private void grade(int maxDoc) {
+        long[] sample = IntStream.range(0, SAMPLES)
+                .mapToLong(i -> cells.get(i * (maxDoc / SAMPLES)))
+                .filter(cell -> cell != 0)
+                .map(cell -> cell + bias)
+                .toArray();
+        Scale fitting = Scale.fitting(sample.length > 1 ? sample : new long[] {lowest, highest});
+        scale = fitting;
+        grades = new char[maxDoc];
+        for (int doc = 0; doc < maxDoc; doc++) {
+            long cell = cells.get(doc);
+            grades[doc] = (char) (cell == 0 ? Scale.EMPTY : fitting.gradeOf(cell + bias));
+        }
+    }
+
+    @Nullable
+    Sketch sketch(Undo undo) {
+        return scale == null ? null : new Sketch(scale, grades, undo);
     }
 
     private Cells(int maxDoc, Census census, boolean growing) {
@@ -83,7 +116,7 @@ final class Cells implements ValueSource {
     }
 
     long bytes() {
-        return cells.bytes() + (pool == null ? 0 : pool.bytes()) + (keys == null ? 0 : 4L * keys.length);
+        return cells.bytes() + 2L * grades.length + (pool == null ? 0 : pool.bytes()) + (keys == null ? 0 : 4L * keys.length);
     }
 
     /** Reads a first stretch of some documents, and returns where that ends. */
@@ -224,6 +257,9 @@ final class Cells implements ValueSource {
     }
 
     void put(int doc, long[] values, int count) {
+        if (scale != null) {
+            grades[doc] = (char) (count == 0 ? Scale.EMPTY : scale.gradeOf(values[0]));
+        }
         if (count == 0) {
             cells.set(placeOf(doc), 0);
             return;

@@ -47,6 +47,12 @@ public final class ColumnReader {
         entries.giveBack();
     }
 
+    /** Null unless it is far less to read than the values. */
+    public @Nullable Sketch sketch() {
+        Cells cells = column.cells();
+        return cells == null ? null : cells.sketch(undo);
+    }
+
     /** Gives the values of every document that has some. */
     void forEach(ValueSource.Sink sink) throws IOException {
         int maxDoc = column.segment().maxDoc();

@@ -1,5 +1,6 @@
 package dev.shardlog.index.hits;
 
+import dev.shardlog.index.matching.Window;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.index.matching.Matcher;
 import dev.shardlog.index.matching.SearchedSegment;
@@ -29,6 +30,9 @@ interface Level {
 
     /** No document in the block of 64 that starts at this one has a higher rank, or else a lower one. */
     long bound(int doc, boolean highest) throws IOException;
+
+    /** Removes some of the documents whose rank is below a limit, or else above it, if that is quicker than ranking them. */
+    default void narrow(Window window, long limit, boolean highest) {}
 
     /** Whether all blocks have the same bounds. */
     default boolean isUniform() {

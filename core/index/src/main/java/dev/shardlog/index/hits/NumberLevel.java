@@ -1,5 +1,7 @@
 package dev.shardlog.index.hits;
 
+import dev.shardlog.index.columns.Sketch;
+import dev.shardlog.index.matching.Window;
 import dev.shardlog.query.model.Key;
 import java.io.IOException;
 import java.util.Arrays;
@@ -52,5 +54,14 @@ final class NumberLevel implements Level {
     @Override
     public long bound(int doc, boolean highest) {
         return values.bound(doc, highest, missing);
+    }
+
+    @Override
+    public void narrow(Window window, long limit, boolean highest) {
+        Sketch sketch = values.isDirect() ? values.column().sketch() : null;
+        if (sketch != null) {
+            window.truncate(sketch.narrow(
+                    window.docs(), window.size(), highest ? limit : Long.MIN_VALUE, highest ? Long.MAX_VALUE : limit));
+        }
     }
 }

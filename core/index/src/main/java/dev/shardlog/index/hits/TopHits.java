@@ -155,6 +155,21 @@ public final class TopHits implements HitCollector {
         if (window.isMarked() && window.size() > window.wordCount()) {
             ruleOutBlocks(window, last.keys());
         }
+
+        int depth = 0;
+        while (atBestTies(depth, window, last.keys())) {
+            depth++;
+        }
+        level(depth).narrow(window, rankOf(depth, last.keys()) ^ flipOf(depth), flipOf(depth) != 0);
+    }
+
+    /** Whether no document of the segment can do better on a level than to tie with the last hit. */
+    private boolean atBestTies(int depth, Window window, List<Key> last) throws IOException {
+        long flip = flipOf(depth);
+        long limit = rankOf(depth, last);
+        return level(depth).isUniform()
+                && (level(depth).bound(window.base(), flip != 0) ^ flip) == limit
+                && isTie(depth, limit);
     }
 
     private static boolean isBestFirst(SortOrder order) {
@@ -169,7 +184,7 @@ public final class TopHits implements HitCollector {
             Level level = level(depth);
             long flip = flipOf(depth);
             long limit = rankOf(depth, last);
-            boolean anyTied = level.isUniform() && (level.bound(window.base(), flip != 0) ^ flip) == limit;
+            boolean anyTied = atBestTies(depth, window, last);
             for (int i = 0, count = anyTied ? 0 : window.wordCount(); i < count; i++) {
                 if (undecided[i] != 0) {
                     long best = level.bound(window.base() + i * Long.SIZE, flip != 0) ^ flip;

@@ -1,5 +1,6 @@
 package dev.shardlog.index.matching;
 
+import dev.shardlog.index.columns.Sketch;
 import dev.shardlog.index.columns.Bounds;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
@@ -23,6 +24,9 @@ public record ValueClause(
     private static final int SELECTIVE = 16;
 
     private static final int SAMPLES = 64;
+
+    /** The processor waits for the values of fewer documents all at once. */
+    private static final int WORTH_A_SKETCH = 32;
 
     /** With more than this many of every 64 documents to check, they are not worth listing. */
     private static final int DENSE = 12;
@@ -168,8 +172,11 @@ public record ValueClause(
         }
 
         private int select(int[] docs, int count) throws IOException {
+            Sketch sketch = count < WORTH_A_SKETCH ? null : column.sketch();
+            long[] tos = ranges.tos();
+            int left = sketch == null ? count : sketch.narrow(docs, count, ranges.froms()[0], tos[tos.length - 1]);
             kept = 0;
-            column.read(docs, count, entries -> kept = ranges.select(entries, docs, kept));
+            column.read(docs, left, entries -> kept = ranges.select(entries, docs, kept));
             return kept;
         }
     }
