@@ -140,18 +140,25 @@ public final class TopHits implements HitCollector {
 
     @Override
     public void ruleOut(Window window) throws IOException {
-        if (worstFirst.size() < wanted || window.size() <= FEW) {
+        if (worstFirst.size() < wanted) {
             return;
         }
+
         Candidate last = worstFirst.element();
         Matcher scoring = requireNonNull(matcher);
-        if (isBestFirst(orders.getFirst())) {
-            rivals = rivals != null ? rivals : scoring.rivals();
-            if (scoring.bestScore() > last.score()) {
-                rivals.retain(window, last.score());
-                return;
-            }
+        float best = isBestFirst(orders.getFirst()) ? scoring.bestScore() : last.score();
+        if (best < last.score()) {
+            window.reset(window.base(), window.end());
         }
+        if (window.size() <= FEW) {
+            return;
+        }
+        if (best > last.score()) {
+            rivals = rivals != null ? rivals : scoring.rivals();
+            rivals.retain(window, last.score());
+            return;
+        }
+
         if (window.isMarked() && window.size() > window.wordCount()) {
             ruleOutBlocks(window, last.keys());
         }

@@ -40,6 +40,24 @@ public abstract class Matcher {
         Arrays.fill(scores, 0, matches.size(), bestScore());
     }
 
+    /**
+     * Adds its scores to the sums of a listed window, for the documents there that it matches.
+     *
+     * @param required whether it is known to match them all
+     */
+    void addScoresTo(Scores sums, Window matches, boolean required) throws IOException {
+        Window its = matches.spare().set(matches);
+        if (!required) {
+            retain(its);
+        }
+        int[] docs = its.docs();
+        int size = its.size();
+        if (size > 0) {
+            score(its, sums.part());
+            sums.addFor(docs, size);
+        }
+    }
+
     /** No match scores higher. */
     public float bestScore() throws IOException {
         return 0;

@@ -1,13 +1,10 @@
 package dev.shardlog.index.matching;
 
+import org.apache.lucene.internal.hppc.LongArrayList;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.columns.Entries;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.search.similarities.Similarity;
 
@@ -15,49 +12,77 @@ import org.apache.lucene.search.similarities.Similarity;
  * How high a term can score in a segment. The few documents where it weighs most, because they are short or repeat it, are
  * set apart. The best hits are mostly among those, and the bound for all the others is then low enough to rule them out.
  *
- * @param usual for each frequency from 1, the least norm among the other documents. The last stands for all higher ones
+ * @param usual a byte for each frequency from 1: the least norm among the other documents. The last stands for all higher ones
  * @param all likewise, among all documents
+ * @param norms of each document, if the postings are a list. Scoring then reads no column
  */
-record Peaks(DocSet.Listed docs, int[] usual, int[] all, int mostFrequency) {
+record Peaks(DocSet.Listed docs, long usual, long all, int mostFrequency, byte[] norms) {
     /** At most one document in this many is set apart. */
     static final int SHARE = 32;
 
     private static final int FREQUENCIES = 8;
     private static final int NORMS = 256;
 
+    /** Stands for a frequency that no document has. */
+    private static final int UNUSED = NORMS - 1;
+
+    /** A term in fewer documents of a segment has too few peaks to matter. */
+    private static final int FEW = 128;
+
     /** @param similarity only chooses the documents, so the bounds hold for any other */
-    static Peaks of(Postings postings, ColumnReader norms, Similarity.SimScorer similarity, int maxDoc)
+    static Peaks of(Postings postings, ColumnReader column, Similarity.SimScorer similarity, int maxDoc)
             throws IOException {
-        Entries kinds = kindsOf(postings, norms, maxDoc);
-        int[] counts = new int[FREQUENCIES * NORMS];
-        for (int i = 0; i < kinds.size; i++) {
-            counts[(int) kinds.values[i]]++;
-        }
-        List<Integer> bestFirst = IntStream.range(0, counts.length)
-                .filter(kind -> counts[kind] > 0)
-                .boxed()
-                .sorted(Comparator.comparingDouble(kind -> -similarity.score(kind / NORMS + 1, kind % NORMS)))
-                .toList();
-        int[] usual = new int[FREQUENCIES];
-        Arrays.fill(usual, NORMS);
-        int[] all = usual.clone();
-        boolean[] apart = new boolean[counts.length];
-        int seen = 0;
-        for (int kind : bestFirst) {
-            seen += counts[kind];
-            apart[kind] = seen <= kinds.size / SHARE;
-            all[kind / NORMS] = Math.min(all[kind / NORMS], kind % NORMS);
-            if (!apart[kind]) {
-                usual[kind / NORMS] = Math.min(usual[kind / NORMS], kind % NORMS);
-            }
-        }
+        Entries kinds = kindsOf(postings, column, maxDoc);
+        boolean[] apart = kinds.size < FEW ? null : bestKinds(kinds, similarity);
+        byte[] norms = new byte[postings.docs() instanceof DocSet.Listed ? kinds.size : 0];
         IntArrayList docs = new IntArrayList();
+        long usual = -1;
+        long all = -1;
         for (int i = 0; i < kinds.size; i++) {
-            if (apart[(int) kinds.values[i]]) {
+            int kind = (int) kinds.values[i];
+            all = lowered(all, kind);
+            if (apart != null && apart[kind]) {
                 docs.add(kinds.docs[i]);
+            } else {
+                usual = lowered(usual, kind);
+            }
+            if (i < norms.length) {
+                norms[i] = (byte) kind;
             }
         }
-        return new Peaks(new DocSet.Listed(docs.toArray()), usual, all, postings.mostFrequency());
+
+        DocSet.Listed peaks = docs.isEmpty() ? DocSet.Listed.EMPTY : new DocSet.Listed(docs.toArray());
+        return new Peaks(peaks, usual, all, postings.mostFrequency(), norms);
+    }
+
+    private static long lowered(long leastNorms, int kind) {
+        long excess = normOf(leastNorms, kind / NORMS) - Math.min(kind % NORMS, UNUSED - 1L);
+        return leastNorms - (Math.max(0, excess) << (Byte.SIZE * (kind / NORMS)));
+    }
+
+    private static int normOf(long leastNorms, int place) {
+        return (int) (leastNorms >>> (Byte.SIZE * place)) & UNUSED;
+    }
+
+    private static boolean[] bestKinds(Entries kinds, Similarity.SimScorer similarity) {
+        int[] counts = new int[FREQUENCIES * NORMS];
+        LongArrayList byScore = new LongArrayList();
+        for (int i = 0; i < kinds.size; i++) {
+            int kind = (int) kinds.values[i];
+            if (counts[kind]++ == 0) {
+                long score = Float.floatToIntBits(similarity.score(kind / NORMS + 1, kind % NORMS));
+                byScore.add((score << Integer.SIZE) | kind);
+            }
+        }
+        byScore.sort();
+
+        boolean[] best = new boolean[counts.length];
+        for (int i = byScore.size() - 1, seen = 0; i >= 0; i--) {
+            int kind = (int) byScore.get(i);
+            seen += counts[kind];
+            best[kind] = seen <= kinds.size / SHARE;
+        }
+        return best;
     }
 
     /** Each document's frequency and norm, as one small number. */
@@ -78,12 +103,13 @@ record Peaks(DocSet.Listed docs, int[] usual, int[] all, int mostFrequency) {
         return kinds;
     }
 
-    /** @param norms {@link #usual} or {@link #all} */
-    float bestScore(int[] norms, Similarity.SimScorer similarity) {
+    /** @param leastNorms {@link #usual} or {@link #all} */
+    float bestScore(long leastNorms, Similarity.SimScorer similarity) {
         float best = 0;
-        for (int i = 0; i < FREQUENCIES; i++) {
-            if (norms[i] < NORMS) {
-                best = Math.max(best, similarity.score(i == FREQUENCIES - 1 ? mostFrequency : i + 1, norms[i]));
+        for (int i = 0; i < Math.min(FREQUENCIES, mostFrequency); i++) {
+            int norm = normOf(leastNorms, i);
+            if (norm != UNUSED) {
+                best = Math.max(best, similarity.score(i == FREQUENCIES - 1 ? mostFrequency : i + 1, norm));
             }
         }
         return best;

@@ -17,6 +17,9 @@ public final class Postings {
     /** A term in more than one of this many documents gets a bitset: up to four times the size, and far quicker to join. */
     private static final int FREQUENT = 128;
 
+    /** Of its own objects and those of its peaks. */
+    private static final int OBJECT_BYTES = 160;
+
     private static final int[] NONE = new int[0];
     private static final Postings ABSENT = new Postings(DocSet.Listed.EMPTY, NONE, NONE, 1, false);
 
@@ -100,6 +103,8 @@ public final class Postings {
     }
 
     long bytes() {
-        return docs.bytes() + 8L * repeated.length + 4L * docs.count() / Peaks.SHARE;
+        long norms = docs instanceof DocSet.Listed ? docs.count() : 0;
+        long arrays = docs.bytes() + 8L * repeated.length + 4L * docs.count() / Peaks.SHARE + norms;
+        return docs.count() == 0 ? 0 : OBJECT_BYTES + arrays;
     }
 }

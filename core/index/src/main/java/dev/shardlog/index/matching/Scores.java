@@ -11,6 +11,7 @@ final class Scores {
     /** Each match's place in the window's list, by its distance from the base. */
     private char[] places = new char[0];
 
+    private boolean placed;
     private float[] part = new float[0];
     private double[] sums = new double[0];
     private float[] greatest = new float[0];
@@ -20,44 +21,65 @@ final class Scores {
     }
 
     Scores begin() {
-        int[] docs = matches.docs();
+        var _ = matches.docs();
         int size = matches.size();
-        places = ArrayUtil.grow(places, matches.end() - matches.base());
         part = ArrayUtil.grow(part, size);
         sums = ArrayUtil.grow(sums, size);
         greatest = ArrayUtil.grow(greatest, size);
         Arrays.fill(sums, 0, size, 0);
         Arrays.fill(greatest, 0, size, 0);
-        for (int i = 0, base = matches.base(); i < size; i++) {
-            places[docs[i] - base] = (char) i;
-        }
+        placed = false;
         return this;
+    }
+
+    /** Replaces some of the matches by their places. */
+    private void place(int[] some, int count) {
+        int base = matches.base();
+        if (!placed) {
+            int[] docs = matches.docs();
+            places = ArrayUtil.grow(places, matches.end() - base);
+            for (int i = 0, size = matches.size(); i < size; i++) {
+                places[docs[i] - base] = (char) i;
+            }
+            placed = true;
+        }
+        for (int i = 0; i < count; i++) {
+            some[i] = places[some[i] - base];
+        }
     }
 
     /** Adds 1 for each match that a clause has too. */
     void count(Matcher clause) throws IOException {
         Window its = matches.spare().set(matches);
         clause.retain(its);
-        int[] docs = its.docs();
-        for (int i = 0, size = its.size(), base = its.base(); i < size; i++) {
-            sums[places[docs[i] - base]]++;
+        int[] found = its.docs();
+        int size = its.size();
+        place(found, size);
+        for (int i = 0; i < size; i++) {
+            sums[found[i]]++;
         }
     }
 
     /** @param required whether it is known to match them all */
     void add(Matcher clause, boolean required) throws IOException {
-        Window its = matches.spare().set(matches);
-        if (!required) {
-            clause.retain(its);
-        }
-        int[] docs = its.docs();
-        int size = its.size();
-        if (size == 0) {
-            return;
-        }
-        clause.score(its, part);
-        for (int i = 0, base = its.base(); i < size; i++) {
-            int place = places[docs[i] - base];
+        clause.addScoresTo(this, matches, required);
+    }
+
+    /** Where one clause puts its scores, before it has them added. */
+    float[] part() {
+        return part;
+    }
+
+    /** Adds the {@link #part} for these documents, which it overwrites. */
+    void addFor(int[] docs, int count) {
+        place(docs, count);
+        addAt(docs, count);
+    }
+
+    /** Adds the {@link #part} at these places. */
+    void addAt(int[] some, int count) {
+        for (int i = 0; i < count; i++) {
+            int place = some[i];
             sums[place] += part[i];
             greatest[place] = Math.max(greatest[place], part[i]);
         }

@@ -33,7 +33,7 @@ public final class SegmentCache {
     private static final int SLOT_BYTES = 24;
 
     /** What a value takes besides its arrays. */
-    private static final int VALUE_BYTES = 160;
+    private static final int VALUE_BYTES = 128;
 
     /** Rows grow by this many slots. */
     private static final int SLOTS_AT_ONCE = 16;
