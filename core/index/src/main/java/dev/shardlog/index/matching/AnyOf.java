@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches what at least a number of some others match. */
 final class AnyOf extends Matcher {
+    /** Counting further, 64 documents at a time, takes too many windows. */
+    private static final int MOST_OVERLAPS = 16;
+
     private final List<Matcher> any;
     private final int least;
 
@@ -49,6 +52,11 @@ final class AnyOf extends Matcher {
 
     @Override
     public void addTo(Window window) throws IOException {
+        if (countsInBits()) {
+            window.add(overlapsIn(window));
+            return;
+        }
+
         Window found = least == 1 ? window : window.spare();
         for (Matcher matcher : any) {
             matcher.addTo(found);
@@ -61,6 +69,10 @@ final class AnyOf extends Matcher {
 
     @Override
     public void retain(Window window) throws IOException {
+        if (countsInBits() && window.size() > window.wordCount() / 4) {
+            window.retain(overlapsIn(window));
+            return;
+        }
         if (least > 1) {
             retainByCounting(window);
             return;
@@ -72,6 +84,20 @@ final class AnyOf extends Matcher {
             found.add(trial);
         }
         window.retain(found);
+    }
+
+    private boolean countsInBits() {
+        return least > 1 && least <= MOST_OVERLAPS && effort() == Effort.BIT;
+    }
+
+    private Window overlapsIn(Window window) throws IOException {
+        Overlaps overlaps = new Overlaps(window, least);
+        for (Matcher matcher : any) {
+            Window its = overlaps.enough().spare();
+            matcher.addTo(its);
+            overlaps.add(its, true);
+        }
+        return overlaps.enough();
     }
 
     private void retainByCounting(Window window) throws IOException {

@@ -82,22 +82,33 @@ final class MaxScoreFilter implements ScoreFilter {
             essential++;
         }
         int terms = essential == weak ? 0 : fewestReaching(needed, weak, Part::usual);
-        int termsAtPeak = fewestReaching(needed, weak, Part::most);
-        // A document is in the nth of a list if it has n terms or more. The first list starts from an essential term.
-        Window last = rivals;
-        List<long[]> usual = new ArrayList<>();
-        List<long[]> any = new ArrayList<>();
-        for (int count = 0; count < terms + termsAtPeak; count++) {
-            last = last.spare();
-            (count < terms ? usual : any).add(last.words());
+        double mostOfWeak = 0;
+        boolean anyPeaks = false;
+        for (int i = 0; i < weak; i++) {
+            mostOfWeak += parts.get(i).most();
+            anyPeaks |= parts.get(i).peaks() != null;
         }
-        int words = rivals.wordCount();
+        int termsAtPeak = anyPeaks && mostOfWeak >= needed ? fewestReaching(needed, weak, Part::most) : 0;
+        if (terms + termsAtPeak == 0) {
+            return;
+        }
+        // The first count starts from an essential term.
+        Overlaps usual = new Overlaps(rivals, terms);
+        Overlaps any = new Overlaps(usual.enough(), termsAtPeak);
+        Window last = any.enough();
         for (int i = weak - 1; i >= 0; i--) {
             Window docs = last.spare();
             parts.get(i).docs().addTo(docs);
-            count(docs.words(), usual, i >= essential, weak - i, words);
-            count(docs.words(), any, true, weak - i, words);
+            usual.add(docs, i >= essential);
+            any.add(docs, true);
         }
+        if (terms > 0) {
+            rivals.set(usual.enough());
+        }
+        if (termsAtPeak == 0) {
+            return;
+        }
+
         Window peaks = last.spare();
         for (int i = 0; i < weak; i++) {
             Matcher some = parts.get(i).peaks();
@@ -105,11 +116,7 @@ final class MaxScoreFilter implements ScoreFilter {
                 some.addTo(peaks);
             }
         }
-        long[] found = rivals.words();
-        if (terms > 0) {
-            System.arraycopy(usual.getLast(), 0, found, 0, words);
-        }
-        carry(any.getLast(), peaks.words(), found, words);
+        Overlaps.carry(last.words(), peaks.words(), rivals.words(), rivals.wordCount());
     }
 
     /** How many of the weak parts it takes, at least. Each alone is dealt with apart, so that is two or more. */
@@ -122,20 +129,5 @@ final class MaxScoreFilter implements ScoreFilter {
             sum += bounds[weak - 1 - terms];
         }
         return terms;
-    }
-
-    private static void count(long[] docs, List<long[]> atLeast, boolean starts, int termsSoFar, int words) {
-        for (int count = Math.min(atLeast.size(), termsSoFar) - 1; count > 0; count--) {
-            carry(atLeast.get(count - 1), docs, atLeast.get(count), words);
-        }
-        if (starts && !atLeast.isEmpty()) {
-            carry(docs, docs, atLeast.getFirst(), words);
-        }
-    }
-
-    private static void carry(long[] fewer, long[] docs, long[] more, int words) {
-        for (int i = 0; i < words; i++) {
-            more[i] |= fewer[i] & docs[i];
-        }
     }
 }
