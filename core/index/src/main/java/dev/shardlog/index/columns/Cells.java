@@ -135,6 +135,16 @@ final class Cells implements ValueSource {
         if (pool != null) {
             return from + readRuns(pool, docs, from, count, into);
         }
+        if (hasNoZero(found, count)) {
+            // As in most batches. These loops use the processor's vectors, which the one below cannot.
+            System.arraycopy(docs, from, into.docs, 0, count);
+            for (int i = 0; i < count; i++) {
+                found[i] += bias;
+            }
+            into.size = count;
+            return to;
+        }
+
         int[] having = into.docs;
         int size = 0;
         for (int i = 0; i < count; i++) {
@@ -145,6 +155,14 @@ final class Cells implements ValueSource {
         }
         into.size = size;
         return to;
+    }
+
+    private static boolean hasNoZero(long[] found, int count) {
+        long signs = -1;
+        for (int i = 0; i < count; i++) {
+            signs &= found[i] | -found[i];
+        }
+        return signs < 0;
     }
 
     /** Replaces some documents' cells by their values, and returns for how many. The pool's first place counts none. */

@@ -17,6 +17,9 @@ public final class ColumnReader {
     /** A batch stays in the processor's nearest cache. */
     private static final int BATCH = 512;
 
+    /** The processor waits for the values of fewer documents all at once. */
+    private static final int WORTH_A_SKETCH = 32;
+
     private final Column column;
     private final Undo undo;
     
@@ -45,6 +48,16 @@ public final class ColumnReader {
             batches.accept(entries);
         }
         entries.giveBack();
+    }
+
+    /** Keeps the documents of a rising list that have a value in one or more ranges, and returns how many they are. */
+    public int select(int[] docs, int count, Ranges ranges) throws IOException {
+        Sketch sketch = count < WORTH_A_SKETCH ? null : sketch();
+        long[] tos = ranges.tos();
+        int left = sketch == null ? count : sketch.narrow(docs, count, ranges.froms()[0], tos[tos.length - 1]);
+        int[] kept = {0};
+        read(docs, left, entries -> kept[0] = ranges.select(entries, docs, kept[0]));
+        return kept[0];
     }
 
     /** Null unless it is far less to read than the values. */

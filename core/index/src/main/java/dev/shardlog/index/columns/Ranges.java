@@ -60,7 +60,7 @@ public record Ranges(long[] froms, long[] tos) {
         if (froms.length == 1) {
             long from = froms[0];
             long to = tos[0];
-            for (int i = 0; i < entries.size; i++) {
+            for (int i = 0, all = entries.size; i < all; i++) {
                 docs[kept] = docs[i];
                 kept += 1 - (int) beyond(values[i], from, to);
             }
@@ -70,6 +70,7 @@ public record Ranges(long[] froms, long[] tos) {
                 kept += covers(values[i], values[i]) ? 1 : 0;
             }
         }
+
         int end = size;
         for (int i = 0, last = -1; i < kept; last = docs[i++]) {
             if (docs[i] != last) {

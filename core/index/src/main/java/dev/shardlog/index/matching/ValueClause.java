@@ -1,6 +1,6 @@
 package dev.shardlog.index.matching;
 
-import dev.shardlog.index.columns.Sketch;
+
 import dev.shardlog.index.columns.Bounds;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
@@ -25,11 +25,10 @@ public record ValueClause(
 
     private static final int SAMPLES = 64;
 
-    /** The processor waits for the values of fewer documents all at once. */
-    private static final int WORTH_A_SKETCH = 32;
+    
 
     /** With more than this many of every 64 documents to check, they are not worth listing. */
-    private static final int DENSE = 12;
+    private static final int DENSE = 20;
 
     @Override
     public @Nullable Matcher open(SearchedSegment segment) throws IOException {
@@ -58,7 +57,7 @@ public record ValueClause(
         /** Every match is among them. Null if the whole column must be read. */
         private @Nullable Matcher candidates;
 
-        private int kept;
+        
 
         Pass(SearchedSegment segment, ColumnReader column, Ranges ranges) throws IOException {
             this.segment = segment;
@@ -92,7 +91,7 @@ public record ValueClause(
             }
             int[] sample = new int[SAMPLES];
             Arrays.setAll(sample, i -> i * (maxDoc / SAMPLES));
-            return select(sample, SAMPLES) < SAMPLES / SELECTIVE;
+            return column.select(sample, SAMPLES, ranges) < SAMPLES / SELECTIVE;
         }
 
         @Override
@@ -168,16 +167,7 @@ public record ValueClause(
                 return;
             }
             int[] docs = window.docs();
-            window.truncate(select(docs, window.size()));
-        }
-
-        private int select(int[] docs, int count) throws IOException {
-            Sketch sketch = count < WORTH_A_SKETCH ? null : column.sketch();
-            long[] tos = ranges.tos();
-            int left = sketch == null ? count : sketch.narrow(docs, count, ranges.froms()[0], tos[tos.length - 1]);
-            kept = 0;
-            column.read(docs, left, entries -> kept = ranges.select(entries, docs, kept));
-            return kept;
+            window.truncate(column.select(docs, window.size(), ranges));
         }
     }
 }
