@@ -32,6 +32,7 @@ final class Cells implements ValueSource {
     private static final int LEAST_SKETCHED = 2048;
 
     private static final int SAMPLES = 256;
+    private static final int RUN_STEP = 8;
 
     private final int @Nullable [] keys;
     private final Packed cells;
@@ -138,9 +139,7 @@ final class Cells implements ValueSource {
         if (hasNoZero(found, count)) {
             // As in most batches. These loops use the processor's vectors, which the one below cannot.
             System.arraycopy(docs, from, into.docs, 0, count);
-            for (int i = 0; i < count; i++) {
-                found[i] += bias;
-            }
+            unbias(found, count);
             into.size = count;
             return to;
         }
@@ -167,18 +166,51 @@ final class Cells implements ValueSource {
 
     /** Replaces some documents' cells by their values, and returns for how many. The pool's first place counts none. */
     private int readRuns(Packed runs, int[] docs, int from, int count, Entries into) {
-        int[] starts = new int[count];
+        Entries heads = Entries.borrow();
+        heads.reserve(count);
+        int[] starts = heads.docs;
+        long[] lengths = heads.values;
         for (int i = 0; i < count; i++) {
             starts[i] = (int) into.values[i];
         }
-        long[] lengths = new long[count];
         runs.gather(starts, 0, count, lengths);
-        into.size = 0;
+
         int done = 0;
-        for (; done < count && into.size < MOST_ENTRIES; done++) {
-            append(runs, docs[from + done], starts[done], lengths[done], into);
+        int size = 0;
+        for (; done < count && size < MOST_ENTRIES; done++) {
+            lengths[done] = Math.clamp(lengths[done], 0, runs.size() - starts[done] - 1);
+            size += (int) lengths[done];
         }
+
+        // Eight places are listed whether or not a document has so many values, since a branch would be mispredicted.
+        Entries listed = Entries.borrow();
+        listed.reserve(size + RUN_STEP);
+        into.reserve(size + RUN_STEP);
+        int[] places = listed.docs;
+        int[] having = into.docs;
+        for (int i = 0, at = 0; i < done; at += (int) lengths[i++]) {
+            int doc = docs[from + i];
+            for (int first = 0; first < lengths[i]; first += RUN_STEP) {
+                int place = starts[i] + 1 + first;
+                for (int next = 0; next < RUN_STEP; next++) {
+                    having[at + first + next] = doc;
+                    places[at + first + next] = place + next;
+                }
+            }
+        }
+        runs.gather(places, 0, size, into.values);
+        unbias(into.values, size);
+        into.size = size;
+
+        listed.giveBack();
+        heads.giveBack();
         return done;
+    }
+
+    private void unbias(long[] found, int count) {
+        for (int i = 0; i < count; i++) {
+            found[i] += bias;
+        }
     }
 
     /** Whether {@link #retain} can be used. */

@@ -21,17 +21,16 @@ public final class Postings {
     private static final int OBJECT_BYTES = 160;
 
     private static final int[] NONE = new int[0];
-    private static final Postings ABSENT = new Postings(DocSet.Listed.EMPTY, NONE, NONE, 1, false);
+    private static final Postings ABSENT = new Postings(DocSet.Listed.EMPTY, NONE, NONE, 1);
 
     private final DocSet docs;
     private final int[] repeated;
     private final int[] frequencies;
     private final int mostFrequency;
-    private final boolean hasNorms;
+    
     private volatile @Nullable Peaks peaks;
 
-    private Postings(DocSet docs, int[] repeated, int[] frequencies, int mostFrequency, boolean hasNorms) {
-        this.hasNorms = hasNorms;
+    private Postings(DocSet docs, int[] repeated, int[] frequencies, int mostFrequency) {
         this.docs = docs;
         this.repeated = repeated;
         this.frequencies = frequencies;
@@ -64,10 +63,9 @@ public final class Postings {
                 most = Math.max(most, postings.freq());
             }
         }
-        boolean hasNorms = segment.getFieldInfos().fieldInfo(term.field()).hasNorms();
         return repeats
-                ? new Postings(docs, repeated.toArray(), frequencies.toArray(), most, hasNorms)
-                : new Postings(docs, NONE, NONE, 1, hasNorms);
+                ? new Postings(docs, repeated.toArray(), frequencies.toArray(), most)
+                : new Postings(docs, NONE, NONE, 1);
     }
 
     public DocSet docs() {
@@ -82,10 +80,6 @@ public final class Postings {
     /** How often each of those has it. */
     public int[] frequencies() {
         return frequencies;
-    }
-
-    boolean hasNorms() {
-        return hasNorms;
     }
 
     int mostFrequency() {

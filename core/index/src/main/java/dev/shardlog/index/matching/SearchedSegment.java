@@ -1,5 +1,7 @@
 package dev.shardlog.index.matching;
 
+import java.io.UncheckedIOException;
+import org.apache.lucene.index.FieldInfo;
 import dev.shardlog.index.columns.BuiltValues;
 import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.columns.ColumnReader;
@@ -24,6 +26,15 @@ public final class SearchedSegment {
     private record ColumnKey(String field, BuiltValues.Form form) {}
 
     private record DemandKey(Object key) {}
+
+    private record FieldKey(String field) {}
+
+    /** How the segment was built with a field. */
+    private enum Presence {
+        ABSENT,
+        WITHOUT_NORMS,
+        WITH_NORMS
+    }
 
     private final View.Leaf leaf;
     private final int place;
@@ -73,7 +84,28 @@ public final class SearchedSegment {
 
     /** False if no document has the field. */
     public boolean mayHave(String field) {
-        return leaf.changing(field) != null || reader().getFieldInfos().fieldInfo(field) != null;
+        return leaf.changing(field) != null || presenceOf(field) != Presence.ABSENT;
+    }
+
+    boolean hasNorms(String field) {
+        return presenceOf(field) == Presence.WITH_NORMS;
+    }
+
+    /** One row of the cache answers for all segments, where each has a map of its own. */
+    private Presence presenceOf(String field) {
+        try {
+            return cached(
+                    new FieldKey(field),
+                    () -> {
+                        FieldInfo info = reader().getFieldInfos().fieldInfo(field);
+                        return info == null
+                                ? Presence.ABSENT
+                                : info.hasNorms() ? Presence.WITH_NORMS : Presence.WITHOUT_NORMS;
+                    },
+                    any -> 2L * field.length());
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
     }
 
     /** It is empty if the field has the other form: an index may have gained it since the search was planned. */

@@ -28,7 +28,7 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
         if (built == null || similarity == null) {
             return built;
         }
-        return postings.hasNorms()
+        return segment.hasNorms(term.field())
                 ? new TermScorer(segment, built, postings, term.field(), similarity)
                 : new ConstantClause(same -> built, similarity.score(1, NO_NORM)).open(segment);
     }
