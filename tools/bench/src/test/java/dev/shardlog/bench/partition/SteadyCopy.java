@@ -171,9 +171,10 @@ final class SteadyCopy {
             hurry(store.unfrozenBytes() > 40 << 20);
             entries = feed.first(rank, rank + step);
         }
-        while (store.pendingBytes() > 1 << 20 || !jobs.isEmpty() || standing.installing()) {
-            hurry(true);
+        hurry(true);
+        while (store.pendingBytes() > 1 << 20 || !jobs.isEmpty() || store.installing() > 0) {
             apply(List.of());
+            hurry(true);
             Thread.sleep(standing.installing() ? 0 : 5);
         }
     }
