@@ -26,7 +26,7 @@ final class Counts {
     private static final int BATCH = 512;
     private static final int CARRY = 1 << Byte.SIZE;
     private static final long EACH_BYTE = 0x0101010101010101L;
-    private static final long HIGH_BITS = 0x80 * EACH_BYTE;
+    private static final long HIGH_BITS = 0x8080808080808080L;
 
     /** Returns the least count that it still wants to hear of. */
     interface Visitor {

@@ -1,12 +1,12 @@
 package dev.shardlog.index.aggregations;
 
 import dev.shardlog.index.columns.ColumnReader;
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.query.model.Key;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Says which buckets of an aggregation a value belongs to. Buckets have small numbers, from 0 up. */
 interface Grouping {

@@ -36,11 +36,12 @@ final class HistogramAggregator {
             throws IOException {
         Edges edges = new Edges(histogram.column(), aggregator.scope.index());
         Grouping steps = new NumberGrouping(
-                number -> Values.ordered(edges.stepOf(histogram, number)),
-                histogram.column().isReal(),
-                histogram.offset(),
-                histogram.interval(),
-                aggregator.budget).withShortcuts();
+                        number -> Values.ordered(edges.stepOf(histogram, number)),
+                        histogram.column().isReal(),
+                        histogram.offset(),
+                        histogram.interval(),
+                        aggregator.budget)
+                .withShortcuts();
         return new Bucketing(aggregator, histogram.column(), histogram.missing(), steps).everyBucket(children, docs);
     }
 }

@@ -1,8 +1,8 @@
 package dev.shardlog.index.aggregations;
 
-import java.io.IOException;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.Window;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

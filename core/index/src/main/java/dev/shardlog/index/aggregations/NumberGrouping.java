@@ -1,21 +1,21 @@
 package dev.shardlog.index.aggregations;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.Map;
-import dev.shardlog.index.columns.ColumnReader;
-import dev.shardlog.index.columns.Sketch;
-import dev.shardlog.index.columns.Scale;
 import dev.shardlog.documents.values.Values;
+import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.Entries;
+import dev.shardlog.index.columns.Scale;
+import dev.shardlog.index.columns.Sketch;
 import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.query.model.Key;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A bucket for each stretch of numbers that share a key: the steps of a histogram, or single values. */
 final class NumberGrouping implements Grouping, Grouping.Grouper {

@@ -46,7 +46,8 @@ final class TermsAggregator {
             }
             return 1;
         };
-        if (!terms.keepsCommonest() || wanted >= Math.min(counts.sum(), source.grouping().size())) {
+        if (!terms.keepsCommonest()
+                || wanted >= Math.min(counts.sum(), source.grouping().size())) {
             shown.forEach(offer);
         } else {
             counts.forCommonest(wanted + 1, offer);

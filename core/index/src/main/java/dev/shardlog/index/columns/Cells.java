@@ -1,8 +1,8 @@
 package dev.shardlog.index.columns;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +117,10 @@ final class Cells implements ValueSource {
     }
 
     long bytes() {
-        return cells.bytes() + 2L * grades.length + (pool == null ? 0 : pool.bytes()) + (keys == null ? 0 : 4L * keys.length);
+        return cells.bytes()
+                + 2L * grades.length
+                + (pool == null ? 0 : pool.bytes())
+                + (keys == null ? 0 : 4L * keys.length);
     }
 
     /** Reads a first stretch of some documents, and returns where that ends. */

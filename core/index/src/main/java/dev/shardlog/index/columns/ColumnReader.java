@@ -22,7 +22,7 @@ public final class ColumnReader {
 
     private final Column column;
     private final Undo undo;
-    
+
     private @Nullable SortedSetDocValues builtTerms;
     private BuiltValues.@Nullable Cursor files;
 

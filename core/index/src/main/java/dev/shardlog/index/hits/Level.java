@@ -1,9 +1,9 @@
 package dev.shardlog.index.hits;
 
-import dev.shardlog.index.matching.Window;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.index.matching.Matcher;
 import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.matching.Window;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SortOrder;

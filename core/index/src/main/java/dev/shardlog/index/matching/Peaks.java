@@ -1,11 +1,11 @@
 package dev.shardlog.index.matching;
 
-import org.apache.lucene.internal.hppc.LongArrayList;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.columns.Entries;
 import java.io.IOException;
 import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.search.similarities.Similarity;
 
 /**

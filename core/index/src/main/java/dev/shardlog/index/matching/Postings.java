@@ -27,7 +27,7 @@ public final class Postings {
     private final int[] repeated;
     private final int[] frequencies;
     private final int mostFrequency;
-    
+
     private volatile @Nullable Peaks peaks;
 
     private Postings(DocSet docs, int[] repeated, int[] frequencies, int mostFrequency) {

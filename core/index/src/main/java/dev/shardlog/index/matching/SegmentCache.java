@@ -11,12 +11,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.ToLongFunction;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
-import java.util.function.ToLongFunction;
 
 /**
  * Bounds what one indexer keeps of its segments in a form that is quick to search: postings, columns and the like, and never

@@ -1,6 +1,5 @@
 package dev.shardlog.index.matching;
 
-
 import dev.shardlog.index.columns.Bounds;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
@@ -24,8 +23,6 @@ public record ValueClause(
     private static final int SELECTIVE = 16;
 
     private static final int SAMPLES = 64;
-
-    
 
     /** With more than this many of every 64 documents to check, they are not worth listing. */
     private static final int DENSE = 20;
@@ -56,8 +53,6 @@ public record ValueClause(
 
         /** Every match is among them. Null if the whole column must be read. */
         private @Nullable Matcher candidates;
-
-        
 
         Pass(SearchedSegment segment, ColumnReader column, Ranges ranges) throws IOException {
             this.segment = segment;

@@ -1,9 +1,5 @@
 package dev.shardlog.index.sources;
 
-import java.util.WeakHashMap;
-import java.util.Map;
-import java.nio.ByteBuffer;
-import java.lang.ref.WeakReference;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.github.luben.zstd.Zstd;
@@ -14,9 +10,13 @@ import com.github.luben.zstd.ZstdDictDecompress;
 import com.github.luben.zstd.ZstdDictTrainer;
 import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 

@@ -17,6 +17,8 @@ import dev.shardlog.index.matching.SegmentWorkers;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.BucketOrder;
+import dev.shardlog.query.aggregations.Buckets;
+import dev.shardlog.query.aggregations.Buckets.Bucket;
 import dev.shardlog.query.aggregations.HistogramAggregation;
 import dev.shardlog.query.aggregations.Statistic;
 import dev.shardlog.query.aggregations.TermsAggregation;
@@ -27,12 +29,10 @@ import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SortOrder;
+import dev.shardlog.query.model.TieOrder;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.queries.NumberRange;
 import dev.shardlog.query.queries.Query;
-import dev.shardlog.query.aggregations.Buckets.Bucket;
-import dev.shardlog.query.aggregations.Buckets;
-import dev.shardlog.query.model.TieOrder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -182,8 +182,11 @@ class SketchedSearchTest {
         try (ExecutorService others = Executors.newCachedThreadPool()) {
             Finder finder = new Finder(new SegmentWorkers(others, 2, 1), 1 << 30);
             for (int i = 0; i < SEARCHES; i++) {
-                List<View> views = partitions.stream().map(each -> each.columns.acquire()).toList();
-                List<Item> items = partitions.stream().flatMap(each -> Stream.of(each.items)).toList();
+                List<View> views =
+                        partitions.stream().map(each -> each.columns.acquire()).toList();
+                List<Item> items = partitions.stream()
+                        .flatMap(each -> Stream.of(each.items))
+                        .toList();
                 // One has moved on since its view, one does so during the search, and one never changes.
                 assertThat(partitions.get(0).reprice(prices, random)).isTrue();
                 RandomGenerator its = random.split();
@@ -218,12 +221,23 @@ class SketchedSearchTest {
 
         SearchColumn price = new SearchColumn("price", prices.type);
         SortOrder order = new SortOrder(
-                SortOrder.By.COLUMN, price, random.nextBoolean(), false, random.nextBoolean() ? Long.MAX_VALUE : ends[0]);
+                SortOrder.By.COLUMN,
+                price,
+                random.nextBoolean(),
+                false,
+                random.nextBoolean() ? Long.MAX_VALUE : ends[0]);
         BucketOrder commonest = new BucketOrder(BucketOrder.By.COUNT, true, 0, Statistic.COUNT);
         List<Aggregation> facets = Stream.<Aggregation.Shape>of(
                         new HistogramAggregation(price, null, prices.interval, 0, 1, 1, 0, 0, false),
                         new TermsAggregation(
-                                new SearchColumn("brand", FieldType.KEYWORD), null, TOP, 1, List.of(commonest), TOP, TOP, null))
+                                new SearchColumn("brand", FieldType.KEYWORD),
+                                null,
+                                TOP,
+                                1,
+                                List.of(commonest),
+                                TOP,
+                                TOP,
+                                null))
                 .map(shape -> new Aggregation("a", shape, List.of()))
                 .toList();
         Search search = new Search(
@@ -233,7 +247,8 @@ class SketchedSearchTest {
                 facets,
                 null);
 
-        IndexerMessages.Part found = finder.search(views, search, null, new Budget(new SearchMemory(1 << 30).reserve(), 1 << 30))
+        IndexerMessages.Part found = finder.search(
+                        views, search, null, new Budget(new SearchMemory(1 << 30).reserve(), 1 << 30))
                 .parts()
                 .getFirst();
 
@@ -258,7 +273,8 @@ class SketchedSearchTest {
                 .flatMap(item -> Stream.ofNullable(item.price()))
                 .map(price -> prices.type == FieldType.DOUBLE ? Values.real(price) : price.doubleValue())
                 .collect(groupingBy(price -> Math.floor(price / prices.interval), counting()));
-        assertThat(found.buckets().stream().collect(toMap(step -> Values.real(step.key().number()), Bucket::documents)))
+        assertThat(found.buckets().stream()
+                        .collect(toMap(step -> Values.real(step.key().number()), Bucket::documents)))
                 .isEqualTo(expected);
     }
 
@@ -272,7 +288,9 @@ class SketchedSearchTest {
                 .toList();
         assertThat(found.buckets()).isEqualTo(expected.stream().limit(TOP).toList());
         assertThat(found.otherDocuments())
-                .isEqualTo(expected.stream().skip(TOP).mapToLong(Bucket::documents).sum());
-        assertThat(found.error()).isEqualTo(expected.size() > TOP ? expected.get(TOP).documents() : 0);
+                .isEqualTo(
+                        expected.stream().skip(TOP).mapToLong(Bucket::documents).sum());
+        assertThat(found.error())
+                .isEqualTo(expected.size() > TOP ? expected.get(TOP).documents() : 0);
     }
 }
