@@ -113,11 +113,17 @@ class FullOfOpenSegmentsTest {
         assertAShorterRetentionFreesAll(atItsQuotaBut(WRITE_BYTES / 2));
     }
 
+    /** The archive's own cleanup makes the room. */
+    @Test
+    void aBucketExactlyAtItsQuotaIsCleanedUp() {
+        assertAShorterRetentionFreesAll(atItsQuotaBut(0));
+    }
+
     @Test
     @KnownBug(id = "hang-4", failsWith = "shards that are not cleaned up")
-    void oneAtItsQuotaNeedsNone() {
+    void aBucketFarOverItsQuotaIsCleanedUp() {
         Scene scene = atItsQuotaBut(0);
-        scene.cluster.bucket().setQuota(0); // Otherwise the archive's own cleanup may happen to make room.
+        scene.cluster.bucket().setQuota(0);
         assertAShorterRetentionFreesAll(scene);
     }
 
