@@ -162,7 +162,9 @@ public final class IndexerMessages {
      * @param gap the positions between two texts
      */
     @WireName("indexer.analyze")
-    public record Analyze(Analysis analysis, List<String> texts, int gap, String token) implements Request<JsonReply> {}
+    public record Analyze(Analysis analysis, List<String> texts, int gap, String token) implements Request<Analyzed> {}
+
+    public record Analyzed(byte[] json) {}
 
     /** Stops applying one shard for a moment, and tells where, so that replicas can be compared at one position. */
     @WireName("indexer.hold-shard")

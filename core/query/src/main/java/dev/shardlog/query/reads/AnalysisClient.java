@@ -45,7 +45,8 @@ public final class AnalysisClient {
     }
 
     private CompletableFuture<JsonReply> ask(IndexerMessages.Analyze question) {
-        return indexers.any(access.metadata.state().layout().replicasOf(0), again -> question);
+        return indexers.any(access.metadata.state().layout().replicasOf(0), again -> question)
+                .thenApply(found -> new JsonReply(200, found.json()));
     }
 
     /** Answers the body of an {@code _analyze}. */

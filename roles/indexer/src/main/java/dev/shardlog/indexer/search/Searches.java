@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.search;
 
+import dev.shardlog.documents.values.Json;
 import dev.shardlog.index.analysis.Recipes;
 import dev.shardlog.index.analysis.TokenLister;
 import dev.shardlog.index.columns.View;
@@ -15,7 +16,6 @@ import dev.shardlog.indexer.replica.Replica;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.query.messages.Bugs;
 import dev.shardlog.query.messages.IndexerMessages;
-import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.plan.Search;
@@ -157,12 +157,13 @@ public final class Searches {
     }
 
     /** The analyser is not kept, since it may be one that no index has. */
-    public CompletableFuture<JsonReply> analyze(IndexerMessages.Analyze asked) {
+    public CompletableFuture<IndexerMessages.Analyzed> analyze(IndexerMessages.Analyze asked) {
         return memory.during(reserved -> {
             reserved.add(ANALYSIS_BYTES);
             return workers.of(asked.token()).run(() -> {
                 try (Analyzer analyzer = Recipes.build(asked.analysis())) {
-                    return JsonReply.of(200, TokenLister.list(analyzer, asked.texts(), asked.gap()));
+                    return new IndexerMessages.Analyzed(
+                            Json.write(TokenLister.list(analyzer, asked.texts(), asked.gap())));
                 } catch (IOException | RuntimeException | StackOverflowError | AssertionError error) {
                     throw Bugs.contain("an analysis", error);
                 }
