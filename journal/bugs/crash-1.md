@@ -19,7 +19,7 @@ an indexer's partitions share one budget.
 **Filters.** At first documents counted whole, since only the gateway had the filter, so 80 updates that each asked for one number of a large document got 500. The indexer now filters. At first it did so on its apply lane, and a tester stopped every replica for a minute with 200 patterns; filters with a star or over 16 paths now have a thread of their own, and each question has 7 s. Moving all there let the apply lane outrun them. A filter also skips what no pattern can reach. No test shows that thread. [hang-32](hang-32.md) bounds its work.
 That was not enough, since the whole sources had been forgotten by the time the last was applied. So a question with filters takes them round by round, while its answer is under 2 MiB (`WantedOutcomes`).
 
-**Tests.** `ActionsTest.soDoUpdatesThatReturnTheirSource`, `RoundsTest`, three in `OutcomesTest`, and `ReturnedSourcesTest`.
+**Tests.** `ActionsTest.updatesThatReturnTheirSourceTakeTurnsForMemory`, `RoundsTest`, three in `OutcomesTest`, and `ReturnedSourcesTest`.
 
 **Cost.** An update past the limit is applied and answered as usual, with `get.error` in place of its source: the gateway cannot know a document's size before it logs the write.
 At first it got a 500, which hid its result and version and invited a resend. Sources may take a twelfth of an indexer's heap. Speed was not measured.

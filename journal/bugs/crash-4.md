@@ -57,7 +57,7 @@ The tester's guess, that a peer's segments took a merge's room, was not in that 
 | The warm-up | Its writer's cache took 64 MB while the real partitions opened, which a second dump showed. It has 8 |
 | Decoded pages of the log | A tester saw 161,000 records on the heap during a join, one page for each shard. `Applier` keeps one page, or 8,192 records |
 
-**Tests.** `WarmUpTest.itHoldsLittleOfTheHeap`, and `RoundsTest.shardsThatEndRoundsEarlyDoNotAllKeepTheirDecodedPages`. In `FieldMemoryTest`, by counted bytes: `theMergesOfAllPartitionsShareTheRoomThatIsKeptForOne`, `aFollowerLeavesASegmentThatDoesNotFitWithItsLeader`, `aDocumentThatIsTooWideForTheHeapIsSetAside` and
+**Tests.** `WarmUpTest.aWarmUpHoldsLittleOfTheHeap`, and `RoundsTest.shardsThatEndRoundsEarlyDoNotAllKeepTheirDecodedPages`. In `FieldMemoryTest`, by counted bytes: `theMergesOfAllPartitionsShareTheRoomThatIsKeptForOne`, `aFollowerLeavesASegmentThatDoesNotFitWithItsLeader`, `aDocumentThatIsTooWideForTheHeapIsSetAside` and
 `aRestartWithASmallerHeapSetsAsideWhatNoLongerFits`. Six more seeds of `StoreModelTest` restart with room for only some fields. `mappingsTakeOfTheRoomForFields` has the mappings' share. The checkpoint's hold has no test.
 
 **On real processes.** Both indexers lived under that load with ZGC. One with 240,000 fields went from 2 GB to 256 MB, answered gets and a narrow index, and had every index back at 2 GB.

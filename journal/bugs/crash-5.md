@@ -14,7 +14,7 @@
 The windows of known pipelines grow too, so a writer that is over its budget takes their entries one at a time.
 
 **The first fix missed a path,** which a new tester found. Keys could take the room that was kept for a failover, and on a heap of 256 MiB half was too much beside the cache, so the heir still died.
-That room is now kept from both (`idempotencyKeysLeaveThatRoomToo`), and the budget leaves 192 MiB for the rest, down to a quarter of the heap.
+That room is now kept from both (`idempotencyKeysLeaveRoomForAnotherWritersShards`), and the budget leaves 192 MiB for the rest, down to a quarter of the heap.
 The tester also saw that one dead writer lifted every other's limit; they now take only its share. Packing and sweeping take turns too, since all shards were due at once and could stall the loop; that has no test.
 
 **So did the second.** A writer that returned lowered its heirs' limits at once, though they kept its shards for its probation, so they refused new producers meanwhile. A limit now falls only as shards leave

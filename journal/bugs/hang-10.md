@@ -33,7 +33,7 @@ its spans were taken. Whatever such an object confirmed is in the spans, and the
 The watermark has a new version for this; the old one is still read.
 
 An unreadable object of a dead service's last 10 s still holds the seal. It may have been confirmed while the metadata's members did not hear, and then nothing else that survives differs. Health names the way out: restore the object, or delete it.
-After a deletion the witnesses still hold the shard if they know of a later position. `DamageTest.anUnreadableObjectThatAWindowHasReplacedHoldsUpNoSeal` fails without the fix, and `oneThatWasStillOnItsWayWhenTheWatermarkPassedItDoes` guards it.
+After a deletion the witnesses still hold the shard if they know of a later position. `DamageTest.anUnreadableObjectThatAWindowHasReplacedHoldsUpNoSeal` fails without the fix, and `aLostObjectHoldsUpASealIfItWasOnItsWayWhenTheWatermarkPassedIt` guards it.
 
 **Tests of the brokers.** In `BrokerDamageTest`, `damageThatHasTakenNoBlockDoesNotMakeAHoleALoss` shows the fix. `damageToTheOnlyCopyOfAnUnconfirmedBlockDoesNotHoldATakeover` is the first run above, and is expected to fail;
 `aDamagedCopyBesideAnOldDiskHoldsATakeoverAndNamesTheWayOut` is the second.

@@ -51,13 +51,13 @@ The shard moved after 3 s without a release, and only to an heir whose figures s
 **Wrong guess.** That the simulator's zone cuts were easier because clients and the bucket were cut off too. With both connected and the leader inside, no write of 72 cuts waited over 0.81 s.
 
 **Tests.** In `AvailabilityTest`, `aWriterThatFreezesJustAfterJoiningLosesItsShardsWithinASecond`, `aWriterThatOnlyTheMetadataCanCallLosesItsShards`, `aWriterWhoseAppendsAloneAreLostLosesItsShardsInTime` and those after it.
-In `StallTest`, `aZoneThatLeavesButForOneNodeCostsNoMore` and `itsHeirsBeginOnTheBrokersWhileTheStoreIsCold`.
+In `StallTest`, `aZoneThatLeavesButForOneNodeCostsNoMore` and `aWritersHeirsBeginOnTheBrokersWhileTheStoreIsCold`.
 
 **Cost.** A restarted writer that stalls for 0.7 s while it warms up loses its shards, and gets them back after its probation. Of writers that all start together, each still gets 2.5 s.
 Health turns red after 1.1 s without a confirmation, not 3. A shard that is taken over in a switch to objects arrives up to 0.8 s later. Load that starves three quarters of one zone moves its shards sooner.
 
 **Left.** If appends are lost, only objects may be used, and no other writer owns a shard, the shard stays. An heir with no segment to spare cannot show that the bucket takes writes.
-`andToAnHeirWithNoShardWhenOnlyObjectsMayBeUsed` is expected to fail.
+`aWriterWhoseAppendsAreLostYieldsToAnHeirWithNoShardWhenOnlyObjectsMayBeUsed` is expected to fail.
 
 One fix was built and dropped: count the heir's empty trial once every service has been ready for 5 s. It passed that test, and moved nothing while the bucket refused or held all puts, or was at its quota.
 But with two services, and a bucket that refused only data, the shard changed writers four times in a minute: a service is ready again once its one-byte probe is stored.

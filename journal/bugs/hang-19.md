@@ -10,7 +10,7 @@
 
 **The same mistake elsewhere.** The wait of deletions, new aliases and declarations for earlier writes failed with 503 at a change of layout, and now follows it too. Searches and gets already planned again.
 
-**Test.** `JoiningTest.soDoesTheQuestionWhatAWriteDid`.
+**Test.** `JoiningTest.aQuestionOfOutcomesWhoseReplicaHasLeftGoesByTheNewLayout`.
 
 **Cost.** None known.
 

@@ -10,6 +10,6 @@
 
 **Looked at too.** PUTs and listings have a limit on their whole time. Calls between bundled stores do too.
 
-**Test.** `NarrowLinkTest.soIsOneThatTrickles`, seen to fail first.
+**Test.** `NarrowLinkTest.aGetThatTricklesIsGivenUp`, seen to fail first.
 
 **Cost.** On a link under 4 KB a second, no GET of over 40 KB ends. At that rate a pack of 8 MiB had not ended in its 20 minutes either.

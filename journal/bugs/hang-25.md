@@ -9,14 +9,14 @@ So they did for 1.2 s after any return. A put of a new key does no harm, since t
 
 **Fix.** Any quorum may answer. So if the copying fails, the read asks once more without that store (`Quorums.read`). A GET also no longer gives up because one holder has a newer entry than the quorum's (`ObjectRead`).
 
-**Test.** `AbsenceTest.norDoesItFailReadsWhileItStaysLeftOut` fails without either half.
+**Test.** `AbsenceTest.anUnacknowledgedPutOnANodeThatStaysLeftOutFailsNoRead` fails without either half.
 
 **Cost.** One more round for a read that had failed before.
 
 ## What is left
 
 If another store dies just as that one returns, listings that cover the key fail until the dead one is back, and tombstones stay.
-`AbsenceTest.norWhenAnotherNodeDiesJustAsItReturns` is expected to fail. Three ways were worked through on paper, and each can give a wrong answer:
+`AbsenceTest.listingsGoOnWhenANodeDiesJustAsAnotherReturnsWithAnUnacknowledgedPut` is expected to fail. Three ways were worked through on paper, and each can give a wrong answer:
 
 | Way | Fails because |
 |---|---|

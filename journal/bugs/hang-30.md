@@ -12,6 +12,6 @@
 
 **Looked at too.** No other first upload is a client's write: a shard reaches a service by a cut or a takeover, which stores a checkpoint and needs the metadata anyway.
 
-**Test.** `MetadataOutageTest.norDoesASwitchToItThatMeetsTheOutageStopWrites`, seen to fail first.
+**Test.** `MetadataOutageTest.writesGoOnWhenASwitchToARestartedServiceMeetsAMetadataOutage`, seen to fail first.
 
 **Cost.** One read for each round of such cuts.

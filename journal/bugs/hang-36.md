@@ -14,6 +14,6 @@
 
 **The other way round.** Writers whose shards had fallen back to a backend that was then excluded counted as unfit, until the target returned. That did no harm, as the balancer moves no shard that has fallen back. A backend that shards are on now counts.
 
-**Tests.** In `AvailabilityTest`: `aCanaryMakesNoWriterFitThatLosesItsAppends`, `andNoneComesBackToIt` and `writersStayFitOnAFallbackThatIsThenExcluded`.
+**Tests.** In `AvailabilityTest`: `aCanaryMakesNoWriterFitThatLosesItsAppends`, `aRestartedWriterWhoseSealsAreLostGetsShardsOnlyOnceItWorks` and `writersStayFitOnAFallbackThatIsThenExcluded`.
 
 **Cost.** Up to two probes a second to each backend that has not passed. If that one is dead for all and shards are stuck on it, the balancer leaves this writer out meanwhile.

@@ -11,7 +11,7 @@
 **Fix.** A shard that is due to roll, on a full backend and with nowhere else to go, stores a segment of nothing but its checkpoint in the space that the backend keeps back (`Backend.storeInReserve`). Only then does it cut to it
 (`ReserveCuts`), so a backend that is dead and not full changes nothing. Writes that wait stay in the writer. A takeover no longer waits for a home when the brokers are only full. Fences and labels may use the reserve too, since a restarted service needs both first.
 
-A tester's reading found that a shard which had fallen back from full brokers to a dead bucket tried only the bucket's reserve. It now tries that of its newest checkpoint's backend too (`soItDoesAfterAFallbackToADeadBucket`).
+A tester's reading found that a shard which had fallen back from full brokers to a dead bucket tried only the bucket's reserve. It now tries that of its newest checkpoint's backend too (`aShorterRetentionFreesFullBrokersAfterAFallbackToADeadBucket`).
 
 **Options not taken.** Trimming without a checkpoint needs no space, but a writer that died just then would lose its producers. Refusing writes earlier, in the writer, does not help a disk that something else has filled.
 
@@ -22,7 +22,7 @@ A tester's reading found that a shard which had fallen back from full brokers to
 **Cost.** Two more segments in each shard's chain. A PUT for the reserve carries one item of user metadata.
 
 **Packs.** A tester read that a full store never drains the upload queue, behind which compaction waits. One lagging shard then pinned all shards' objects. Compaction now goes on once the store has refused uploads for 3 s
-(`CleanupTest.soItDoesInAStoreThatIsTooFullForTheUploadsThatWait`, seen to fail first).
+(`CleanupTest.aLaggardPinsOnlyItsOwnDataInAStoreThatIsTooFullForTheUploadsThatWait`, seen to fail first).
 
 **Quotas.** Ceph and MinIO refuse with 403 and 400, which did not count as full, so no shard cut to a checkpoint. In simulation 20 KB of room then freed none of 64 shards, and with those errors taken for a full store it freed all
 (`S3ErrorsTest`, whose cases all fail without those codes, and `aBucketWithAQuotaNeedsOnlyALittleRoom`). No real store with a quota was tried.

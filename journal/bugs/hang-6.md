@@ -20,6 +20,6 @@
 **Wrong guess.** I first meant to lengthen the timeout with the size. That does not help against a store that gives a slow request up itself, and delays recovery from a silent one.
 The window at first shrank for every slow failure, and a tester showed that one hung PUT in ten then stopped all writes for 10 s. It now stays if as many bytes went through quickly meanwhile.
 
-**Test.** `BrokerSealTest.aTailThatIsAskedForAgainAndAgainIsRepairedOnce`, `soIsItOntoASlowBroker` and `aRepairThatIsSentAgainIsStoredOnce`, and two tests in `FailingCallsTest`. Each was seen to fail without its fix.
+**Test.** `BrokerSealTest.aTailThatIsAskedForAgainAndAgainIsRepairedOnce`, `aTailThatIsAskedForAgainAndAgainIsRepairedOnceOntoASlowBroker` and `aRepairThatIsSentAgainIsStoredOnce`, and two tests in `FailingCallsTest`. Each was seen to fail without its fix.
 
 **Cost.** After an outage, large uploads start with a small window, which doubles with each round. A pack that cannot be checked holds up the other packs of its round. Not measured.

@@ -13,7 +13,7 @@ And `Applier` applies a shard in order, so all writes wait behind one whose fiel
 A node that hears no metadata keeps a document request with a new field or index out of the log, until the metadata answers or its time is up.
 
 **A tester** broke that twice. A delete with a key or an external version makes its index, and was not held. And a held write landed after its caller had left, over its successor; it is now dropped
-(`soDoesADeleteThatWouldMakeItsIndex`, and a case of `LateRequestsTest`).
+(`aDeleteThatWouldMakeItsIndexWaitsOutsideTheLog`, and a case of `LateRequestsTest`).
 
 **Tests.** `MetadataOutageTest.noRollBeginsInTheFirstMomentsOfAnOutage` and `aDocumentWithANewFieldWaitsOutsideTheLog`.
 

@@ -16,6 +16,6 @@ The cache keeps a signpost for every 64 batches of a shard, and a read starts fr
 **Cost.** The even shares are 36 MiB and not 48. Speed was not measured.
 
 **The first fix left a case.** Three sets of servers of a backend can have loans at once. With three dead and the metadata down too, the backend's other shards took only writes that fit their shares.
-A set that answers no knocks now gets no new loan, and is not among the three (`norDoThoseOnDeadServicesOfTheSameBackend`). Each further failure can therefore hold three more loans until its shards move.
+A set that answers no knocks now gets no new loan, and is not among the three (`shardsOnDeadServicesStarveNoOtherOfTheSameBackend`). Each further failure can therefore hold three more loans until its shards move.
 
 **Left.** Three sets that answer knocks and confirm nothing, during an outage of the metadata, still take the loans. Not counting those would let a dead bucket take one loan for every service.

@@ -14,6 +14,6 @@
 The same tester moved a node to the host with the wrong clock. The state still had it on its old host, so that clock voted twice. A node's own clock now has no vote in its first time.
 
 Another tester then declared a dead third host's nodes lost. With two hosts left the limit of two sources fell away, and the wrong host's three votes moved every running node.
-The limit now holds from two hosts on, and a new node there takes the running nodes' time too (`norDoesOneOfTwoMachines`, `aNodeKeepsToTheOthersTimeOnceTheThirdHostIsLost`). If all nodes of two hosts restart, nothing can tell which clock is right.
+The limit now holds from two hosts on, and a new node there takes the running nodes' time too (`neitherOfTwoMachinesHasAMajorityOfTheSources`, `aNodeKeepsToTheOthersTimeOnceTheThirdHostIsLost`). If all nodes of two hosts restart, nothing can tell which clock is right.
 
 **Cost.** After a restart of every running node, takeovers wait until two hosts agree on the time within 5 s, or the missing hosts' nodes are declared lost. Health says that they wait for clocks.

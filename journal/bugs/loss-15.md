@@ -15,11 +15,11 @@
 **Wrong guess.** That an indexer's files cover its log when it stops. A new tester ran the first script again, and it still failed: 0.2.0 commits its files every 75 s, and not at a stop.
 
 **What the files do not cover** has to be replayed. A write of 0.2.0 whose condition fails is now kept as a note (`Doubts`). If a later `if_seq_no` of 0.2.0 names its position, some client had seen it applied,
-so it is applied then, and the rest of the chain holds by itself. That needs no look ahead, and is the same on every replica. Tests: `norIsOneThatTheOldFilesDoNotCover` and `aChainOfSalesComesBackWholeAndOnlyFromTheOldRelease`.
+so it is applied then, and the rest of the chain holds by itself. That needs no look ahead, and is the same on every replica. Tests: `aConditionThatHeldIsNotUndoneIfTheOldFilesDoNotCoverIt` and `aChainOfSalesComesBackWholeAndOnlyFromTheOldRelease`.
 The tester's script passes with no wait before the stop. It costs one note for each such conflict, for good. A client that guessed such a position, and got 409, is taken for a witness. A cluster that 0.3.0 has upgraded keeps its result, unless it has to rebuild from 0.2.0's log.
 
 **Left, and why no fix is possible.** Take the log: upsert, upsert, update with `if_seq_no=0`. If 0.2.0 skipped the second write, the update got 200; if not, it got 409. Which it was depended on a random seed in its parser,
-and it stored the outcome nowhere but in its files. The two histories leave the same bytes, and need opposite results. The replay takes the usual one, 409. `norIsOneThatNoLaterConditionNames` is expected to fail.
+and it stored the outcome nowhere but in its files. The two histories leave the same bytes, and need opposite results. The replay takes the usual one, 409. `aConditionThatHeldIsNotUndoneIfNoLaterConditionNamesIt` is expected to fail.
 Stopping writes 90 s before 0.2.0 stops avoids it, since the files then cover the log.
 
 **On record.** Each such write is listed by `GET /_log/doubts` (`DoubtLog`), unless a later condition proves it. The list includes true conflicts, which look the same. Rejections could not serve: they go with the log, must rise by position, and raise an alert.

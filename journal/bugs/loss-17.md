@@ -8,7 +8,7 @@
 
 **Fix.** The store waits, and names the file, whenever a second process has restarted too.
 
-**Test.** `LastCopyTest.norIsItAbsentBesideAnOldDisk`, seen to fail first. `aDamagedHeaderOfAnUnacknowledgedPutStopsNothing` asked the store to go on from disks that are the same as these, so it was split:
+**Test.** `LastCopyTest.aNewObjectWithNoSoundHeaderIsNotTakenForAbsentBesideAnOldDisk`, seen to fail first. `aDamagedHeaderOfAnUnacknowledgedPutStopsNothing` asked the store to go on from disks that are the same as these, so it was split:
 going on while the others run, and the operator's way out after a power loss.
 
 **Cost.** If a power loss catches a put on one disk only, and that file's header is then damaged, the store waits until an operator deletes the file.

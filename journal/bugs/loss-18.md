@@ -13,7 +13,7 @@
 **A second guard.** A tester (a model) then lost writes on real processes, with slow GETs too, so that no answer came in time. A put was confirmed after 0.1 s even if the label's renewal was undecided.
 Now that holds only if every other node that uses the bucket finds the new label. Otherwise the put waits for the renewal, so the loser has confirmed nothing.
 
-**Test.** `CheckedBucketTest.twoNodesThatStartAtOnceOnDifferentCopiesDoNotBothWrite` and `norDoTwoThatCannotCompareConfirmAnythingBeforeOneHasWon`, each seen to fail first.
+**Test.** `CheckedBucketTest.twoNodesThatStartAtOnceOnDifferentCopiesDoNotBothWrite` and `twoNodesThatCannotCompareBucketsConfirmNothingBeforeOneHasWon`, each seen to fail first.
 
 **Cost.** The node on the right bucket waits too, since nothing says which one that is. While another node of the bucket is down or silent, a run's first upload waits for one commit.
 

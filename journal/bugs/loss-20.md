@@ -25,7 +25,7 @@ A new tester found that a broker whose folder was emptied under it made the logs
 Testers also found that damage at the start of a log made it pass for a data file, and so cost all its receipts. A log is now known by any sound receipt in its first sector, or the next, or at its end
 (`damageAtTheStartOfALogOfReceiptsCostsNoLaterOne`). Damage to a block's own receipt, beside the block's and a lost disk, still goes unnoticed for up to a second.
 
-**Tests.** `BrokerDamageTest.soItDoesWhenTheBlockWasConfirmedJustBeforeAPowerLoss` tries five kinds of damage, and `aWriteThatAPowerLossInterruptsBesideOneLostDiskHoldsNoTakeover` guards the other side.
+**Tests.** `BrokerDamageTest.aTakeoverWaitsForADamagedBlockThatWasConfirmedJustBeforeAPowerLoss` tries five kinds of damage, and `aWriteThatAPowerLossInterruptsBesideOneLostDiskHoldsNoTakeover` guards the other side.
 `LostBrokerTailTest.noPositionIsGivenAgainWhenNobodyHasSeenIt` is the first case, and `anIndexerIsAWitness` has an old disk.
 
 **Cost.** An append to brokers waits for two syncs in a row, and a broker makes up to twice as many. One run of `peak-brokers.json` afterwards held its 400,000 writes a second with a p99 of 11.9 ms, against a limit of 12. The first case of hang-10 no longer needs the block to be a second old. A takeover that asks witnesses waits up to 100 ms for a silent one.

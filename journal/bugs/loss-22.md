@@ -10,7 +10,7 @@ replaced the snapshot. Once the replicas lost their disks, the partition was gon
 **Fix.** It names its own key. `SnapshotObjects.manifestOf`, through which the sweep, the scrub, uploads and downloads all read, calls any other damaged. One of 0.3.0 has no key, and must name only its partition's packs.
 A pack that changes places already fails the checksums of its files.
 
-**Tests.** `SnapshotsTest.manifestsThatHaveSwappedPlacesCountAsDamage` and `soDoesAnEarlierManifestOfTheSamePartition`.
+**Tests.** `SnapshotsTest.manifestsThatHaveSwappedPlacesCountAsDamage` and `anEarlierManifestOfTheSamePartitionCountsAsDamage`.
 
 **Cost.** One more field in new manifests.
 

@@ -10,9 +10,9 @@
 The other roles act on being lost or on an epoch, which do not change back.
 
 **A tester** broke that on real processes: the heir reached the broker over a second before the metadata did, and what a broker learns so long after a seal does not count. A seal now carries the count that its sender knows
-(`itWaitsIfTheThirdIsSealedBeforeItHearsThatItWasCutOff`).
+(`aShardWaitsIfItsThirdBrokerIsSealedBeforeItHearsThatItWasCutOff`).
 
-**Test.** `TwoBrokersLostTest.itWaitsIfTheThirdWasCutOff`; its second case fails without the fix.
+**Test.** `TwoBrokersLostTest.aShardWaitsIfItsThirdBrokerWasCutOff`; its second case fails without the fix.
 
 **Cost.** One number in the row, which reads as 0 from old data.
 

@@ -23,7 +23,7 @@ A node with an old or empty disk could still outrun the others by a heartbeat, s
 
 **Fix.** [Eras](../eras.md). A node takes no state that lacks what it has seen, and the leader then commits a dispute, which stops the cluster. A disputed disk counts as empty, which answers the objection under "Not taken".
 
-**Tests.** `LaterHistoryTest` and `OtherHistoryTest`. The tester's case is `aNodeThatStartsLateStopsThemHoweverFarTheyHaveGone`.
+**Tests.** `LaterHistoryTest` and `OtherHistoryTest`. The tester's case is `aNodeThatStartsLateStopsOldMembersHoweverFarTheyHaveGone`.
 
 ## Left
 

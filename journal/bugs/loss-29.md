@@ -14,6 +14,6 @@ The writes had no copy, so the shard should have waited. The takeover ended the 
 
 **Wrong guess.** That a broker which starts on an empty disk, and is killed at once, forgets that. It does not, at any step of its start (`anEmptyDiskStillCountsAsEmptyWhereverItsFirstRunIsCutShort`).
 
-**Tests.** `BrokerDamageTest.norIsOneThatIsEmptiedUnderLoadAndHasANewFileButNoListYet` and `norOneWhoseBrokerDiesAsItMakesAListAgain`.
+**Tests.** `BrokerDamageTest.anEmptiedFolderWithANewFileButNoReceiptsYetIsNotTakenForASoundOne` and `anEmptiedFolderIsNotTakenForSoundIfItsBrokerDiesAsItRewritesItsReceipts`.
 
 **Cost.** A broker lists its folder once a second while it takes appends. One that has lost both lists and nothing else counts as a failed disk, so a takeover waits if a second holder's disk has failed too.

@@ -13,11 +13,11 @@ unapplied writes have made got a 404 when the wait failed, and now gets a 503. I
 **Wrong first guesses.** That the fence and the tails were enough: a write that has its position and is not durable yet lies beyond the tail. A shard now answers the fence only when those are released.
 And reserving anew after each lost commit, by which concurrent requests would keep spoiling each other's turn.
 
-**Tests.** In `NameChangesTest`: `anAliasDoesNotTakeANameWhoseWritesNoIndexerHasRead`, `norOneWhoseFirstWriteIsNotDurableYet` and `aFirstWriteThatRacesAnAliasIsFoundUnderItsName` fail without the fix.
+**Tests.** In `NameChangesTest`: `anAliasDoesNotTakeANameWhoseWritesNoIndexerHasRead`, `anAliasDoesNotTakeANameWhoseFirstWriteIsNotDurableYet` and `aFirstWriteThatRacesAnAliasIsFoundUnderItsName` fail without the fix.
 
 **Cost,** not measured. A new alias takes one more commit, fence and wait, and makes each Java producer resend once more. It cannot be made while a shard has no writer, or its replicas are all 10 s behind.
 If its node dies, writes to that name wait for about 11 s. Swaps of an alias that exists are unchanged. The metadata has a new kind of key.
 
 **What the fix broke.** Of new aliases that were requested 100 at a time, a tester saw a sixth get 503. Each has to win the names' turn twice, which took eight times the commits; a gateway now queues its own (`NameTurns`).
 That was half the cause. Every change of aliases overtook every other that had taken over 2 s, and now only one of the same alias does.
-`NameChangesTest.theyDoNotSpoilEachOthersCommits`, `oneThatIsSlowIsNotOvertakenByAnotherAlias`, and `LateRequestsTest.alsoToOnesThatFindNoSuchAlias` for what must still be overtaken.
+`NameChangesTest.aliasesThatAreMadeAtOnceDoNotSpoilEachOthersCommits`, `aSlowAliasIsStillMadeWhenAnotherAliasComesFirst`, and `LateRequestsTest.aLateOrderYieldsToOnesThatFindNoSuchAlias` for what must still be overtaken.

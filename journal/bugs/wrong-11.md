@@ -21,7 +21,7 @@
 
 **What the first fix broke,** by another tester: one stray comma under a header that ends in a delimiter made a column, and a document with a list named `links` passed for a page. Both are mended.
 
-**Tests.** `MisreadingTest`, `LoaderTest.alsoFarApart`, `FieldTypesTest.aDryRunRejectsWhatAnIndexerWould`.
+**Tests.** `MisreadingTest`, `LoaderTest.saysThatRowsReplacedOthersThatWereFarAway`, `FieldTypesTest.aDryRunRejectsWhatAnIndexerWould`.
 
 A script that saves samples again as people and spreadsheets do gave 169 variants of three files. None crashed or was misread in silence, but for dates saved as serial numbers, which load as the numbers that they are.
 

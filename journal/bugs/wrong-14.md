@@ -15,7 +15,7 @@ the size (`BlockSearch.salvage`). A broker takes a block without a mask only at 
 
 **Looked at too.** `TableRepair` takes no block from beyond a table's end, and was left alone.
 
-**Test.** `DamageTest.norIsItAfterThreeFlipsThatAgree`, and in the brokers' `StoredFormatTest`, `norWhenItsFileHasLostItsHeaderToo` and `norInAFileOfFormatOneWhereOneFlipCostsOnlyItsBlock`. Each was seen to fail without the fix.
+**Test.** `DamageTest.aRecordDoesNotPoseAsABlockAfterThreeFlipsThatAgree`, and in the brokers' `StoredFormatTest`, `aPayloadIsNotTakenForABlockWhenItsFileHasLostItsHeader` and `inFormatOneNoPayloadIsTakenForABlockAndOneFlipCostsOnlyItsBlock`. Each was seen to fail without the fix.
 
 **Cost.** If a block has no sound copy and damage in more than one byte, the rest of its run cannot be read. That also holds for any damage to a block of over 512 KiB outside its size, span and checksum, and for more than a bit in one of over 16 KiB.
 In a file of 0.2.0, such a block costs that broker the rest of the frame, which it refills from its peers. No format changed.

@@ -13,4 +13,4 @@ which says that it changed no document. Its first answer cannot be found, but th
 If so, and a name of the request may have been an alias before its history begins, the answer is 500 `outcome_unknown_exception`, and nothing is logged. So it is for such a name if the record has been cleaned up.
 A 503 would be worse: clients would resend until the key expired, and the request would then be logged twice.
 
-**Tests.** `NameChangesTest.aKeyThatWasClaimedUnderTheIndexsNameIsResentThroughItsAlias` and `alsoAfterThatAliasHasMoved`, and `AliasesTest.aKeysConflictIsInDoubtOnlyForAnOldClaimThroughAnOldAlias`.
+**Tests.** `NameChangesTest.aKeyThatWasClaimedUnderTheIndexsNameIsResentThroughItsAlias` and `aKeyThatWasClaimedUnderTheIndexsNameIsResentThroughAnAliasThatHasMoved`, and `AliasesTest.aKeysConflictIsInDoubtOnlyForAnOldClaimThroughAnOldAlias`.

@@ -16,5 +16,5 @@ At first any write to the index counted, so `load` could add no column while the
 
 **The same mistake elsewhere.** Declaring a dynamic `long` did not wait, although an earlier fraction was about to widen it: `long` got 200, and `double` 400. It now waits too. `NameChangesTest.aDeclaredLongDoesNotOvertakeAnAcknowledgedFraction`.
 
-**Two leads of a later tester.** The reading took a repeated drop for the end of an index, and so overlooked the writes before it. A drop that is sent anew is now marked by its id (`norOneThatARepeatedDropFollows`).
+**Two leads of a later tester.** The reading took a repeated drop for the end of an index, and so overlooked the writes before it. A drop that is sent anew is now marked by its id (`aDeclarationDoesNotOvertakeAWriteThatARepeatedDropFollows`).
 And each request read pages of up to 16 MiB by itself; a gateway now reads two at a time. `manyDeclarationsReadTheLogInTurn` shows only that all get their turn.

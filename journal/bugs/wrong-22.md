@@ -6,7 +6,7 @@
 
 **Fix.** `Scoring` adds the spellings of the view that is searched, and counts what the survey did not. Nothing else in a survey decides what matches.
 
-**Tests.** `GrowingMappingTest.aFuzzyWordFindsASpellingThatCameAfterTheSurvey` and `andExcludesIt`.
+**Tests.** `GrowingMappingTest.aFuzzyWordFindsASpellingThatCameAfterTheSurvey` and `aNegatedFuzzyWordExcludesASpellingThatCameAfterTheSurvey`.
 
 **Cost.** Spellings are looked up in both rounds. Not measured.
 

@@ -10,7 +10,7 @@
 
 **Option not taken.** Never using an earlier put would lose an acknowledged object when the only disk of its unacknowledged second put dies.
 
-**Test.** `LastCopyTest.norDoesItWhenNothingIsLeftOfTheLaterOne`, seen to fail first. `OldDiskFormatTest` reads the earlier format.
+**Test.** `LastCopyTest.anEarlierPutWithTheSameChecksumDoesNotPassForOneOfWhichNothingIsLeft`, seen to fail first. `OldDiskFormatTest` reads the earlier format.
 
 **Cost.** One more checksum for each put, unmeasured. The inventory has a new version, which 0.3.0 does not read.
 

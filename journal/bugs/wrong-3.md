@@ -14,7 +14,7 @@ gateway, brought back a deleted index.
 
 **Not chosen.** Reading the metadata before each delete. Deletes would stop in an outage, and one that overlaps the index's deletion would still make it again.
 
-**Tests.** `DeletingTest.norDoesItReadALaterIndexOfTheOldName`, `NameChangesTest.aDeleteAtAGatewayThatMissedTheIndexsDeletionDoesNotMakeItAgain`.
+**Tests.** `DeletingTest.aGetThatASwapOvertookDoesNotReadALaterIndexOfTheOldName`, `NameChangesTest.aDeleteAtAGatewayThatMissedTheIndexsDeletionDoesNotMakeItAgain`.
 
 **Cost.** One flag in the conditions of new deletes. Records that were logged before replay as they did. A get at a gateway that has missed a deletion now needs the metadata.
 

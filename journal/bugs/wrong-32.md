@@ -11,6 +11,6 @@ A further copy reached the old writer, which answered 409: the sequence had been
 
 **Looked at too.** A resend's acks and an inquiry's answer already waited for the release. A sequence below a pending one still gets 409, since its own sender has gone on.
 
-**Test.** `StaleAnswersTest.norThatARequestConflictsWithOneThatItNeverReleased`.
+**Test.** `StaleAnswersTest.aDeposedWriterDoesNotSayThatARequestConflictsWithOneThatItNeverReleased`.
 
 **Cost.** A real conflict with a request that is under way gets its 409 about 200 ms later, or 503 if the shard is stalled.

@@ -20,7 +20,7 @@ A record with malformed conditions could create its index ahead of its turn, and
 
 **A first write that a new alias overtakes** has no old index to stay with, so it moves. It could then follow later writes to other indexes in its new shard, because only the index was compared.
 Now each lane knows its last logged call, and a call that would land behind that is refused as `INVALID` with nothing logged; the producer goes on. A call that is logged in part still ends its producer, with `CONFLICT`.
-Tests: `AliasWritesTest.norDoesItFollowLaterWritesToOtherIndexes` and `aCallThatIsLoggedInPartEndsItsProducerInstead`. They replace one that wanted both calls acknowledged in order, which cannot be once the later one is in the shard.
+Tests: `AliasWritesTest.aWriteThatAnAliasOvertakesIsNotMovedBehindLaterWritesToOtherIndexes` and `aCallThatIsLoggedInPartEndsItsProducerInstead`. They replace one that wanted both calls acknowledged in order, which cannot be once the later one is in the shard.
 
 **Not chosen.** Orphaning that write would reject a sound one although nothing was deleted. Holding later calls until each name's first write is acknowledged would let one dead shard stop the whole producer.
 

@@ -17,7 +17,7 @@ So a load into an index that has fields now also deletes each row's former id. `
 a line break in a cell, and two objects on one line. No rule for counting can work, since two broken lines may be one row or two. `equalRowsStayApartAndKeepTheirIdsWhenARowAboveBecomesTwo` shows it.
 
 **And across the upgrade.** A third tester, a model, doubled unchanged files that have a row which 0.3.0 read and this release leaves out: totals, a ragged row, or a repeated header with a byte-order mark. It had made its column text, or moved the rows below.
-A row now also deletes the id that follows from the index's types, and from counting repeated headers. `alsoIfThatReleaseReadARowWhichIsLeftOutNow` shows it. Such a row can log up to four deletes.
+A row now also deletes the id that follows from the index's types, and from counting repeated headers. `rowsReplaceAnEarlierReleasesDocumentsEvenIfItReadARowThatIsLeftOutNow` shows it. Such a row can log up to four deletes.
 The document that 0.3.0 made of the odd row itself stays. So do those below a header with a mark, if another repeated header has none.
 
 **Cost.** Every derived id changes, and in an index that has fields each such row logs a delete too. Rows without an id are encoded up to three times, and numbering them takes 16 to 32 MiB; the time was not measured.

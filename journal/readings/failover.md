@@ -11,7 +11,7 @@ Each test failed before its mend.
 |---|---|---|
 | A log that opened ahead of its link was offered the parked entries one task later. In between it told an inquiry that a producer had no entry, and then logged one. After a swap of an alias, that answer lets the write be sent to another shard too | A shard with parked entries is not writable | `aShardThatOpensAheadOfItsLinkNeverDeniesAnEntryThatItThenLogs`. It forces the false answer, not the second copy |
 | Brokers followed only linked segments. One with an emptied disk forgot that at once, though an announced segment named it. With two such disks, the shard went on from before an acknowledged write, where it should wait | `Chain.compareWith` names announced segments | `twoEmptiedDisksUnderAnAnnouncedSegmentGiveNoPositionTwice` |
-| Declaring an announced segment's brokers lost named no loss | `Losses` covers it | `anAnnouncedSegmentMayHoldWritesToo` |
+| Declaring an announced segment's brokers lost named no loss | `Losses` covers it | `losingAnAnnouncedSegmentsBrokersCountsAsALossOfWrites` |
 | A writer whose knocks passed and whose appends did not kept its shards. It fell back, so an heir had to be writing to both backends, and none was | One of them is enough | `aWriterWhoseKnocksPassAndWhoseAppendsDoNotLosesItsShards` |
 | A producer with a detour was refused for stale aliases, and asked for new ones over its dead link. A gateway's inquiries did the same | Both take the detour | Two cases in `AliasWritesTest` |
 

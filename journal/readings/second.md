@@ -7,7 +7,7 @@ Read line by line at `8d9a005`: `BlockMask`, `FileScan`, `Lapses`, `AppendGuard`
 
 With two brokers declared lost, a takeover asked only the writers that were judged up, and one that had not heard of its successor answered 0.
 So a shard whose last writer was only cut off from the metadata went on from before a write that this writer had acknowledged.
-Now every writer is asked, and answers from a log that it still holds (854136a). `itWaitsIfTheLastWriterIsCutOffFromTheMetadataAndHasAcknowledgedMore`
+Now every writer is asked, and answers from a log that it still holds (854136a). `aShardWaitsIfAWriterCutOffFromTheMetadataHasAcknowledgedMoreThanIsLeft`
 failed before, and also with only the first half of the mend.
 
 `Losses` was right about a holder that has left. `LossesTest` is new, and its first case fails if such a holder counts as a survivor.

@@ -44,7 +44,7 @@ class BacklogTest {
     private long busyUntilNs = world.nowNs();
 
     @Test
-    void itDrainsInLargeEntriesWithNoResendsAndEachWriteLearnsItsOwnPosition() {
+    void aBacklogDrainsInLargeEntriesWithNoResendsAndEachWriteLearnsItsPosition() {
         world.wires().skipEncoding();
         writer.network().serve(Append.class, this::logInTurn);
         List<CompletableFuture<List<Ack>>> calls = IntStream.range(0, CALLS)
@@ -96,7 +96,7 @@ class BacklogTest {
     }
 
     @Test
-    void norDoesTheWaitBehindAnotherProducer() {
+    void theWaitBehindAnotherProducerDoesNotOutlastThePatience() {
         world.wires().skipEncoding();
         writer.network().serve(Append.class, append -> new CompletableFuture<>());
         Router router =

@@ -56,7 +56,7 @@ class RefusedProducerTest {
     }
 
     @Test
-    void itIsKeptWhileACopyIsInDoubt() {
+    void aRefusedIdIsKeptWhileACopyIsInDoubt() {
         assertThatThrownBy(() -> append(id -> ids.size() == 1 ? Verdict.DELAYED : Verdict.EXPIRED))
                 .hasMessageContaining("no longer knows this producer");
         assertThat(ids).containsOnly(ids.getFirst());

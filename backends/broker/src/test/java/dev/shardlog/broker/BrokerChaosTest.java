@@ -45,7 +45,7 @@ class BrokerChaosTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void theSameHoldsWhileEveryDiskRotsAndBrokersLeave(long seed) {
+    void nothingConfirmedIsLostWhileEveryDiskRotsAndBrokersLeave(long seed) {
         Run run = new Run(seed);
         Rot rot = new Rot(new Fleet(run.scene), run.unreliable, run.random);
         run.rots = true;

@@ -93,7 +93,7 @@ class BrokerDamageTest {
     /** The power fails the moment that the block is confirmed, at any point of the receipts' turns. */
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SWAPPED_FILES")
-    void soItDoesWhenTheBlockWasConfirmedJustBeforeAPowerLoss(StorageFault fault) {
+    void aTakeoverWaitsForADamagedBlockThatWasConfirmedJustBeforeAPowerLoss(StorageFault fault) {
         for (int millis = 0; millis < 3000; millis += 230) {
             Scene trial = new Scene(millis, 3);
             trial.brokers.node("C").kill();
@@ -226,7 +226,7 @@ class BrokerDamageTest {
     }
 
     @Test
-    void norIsOneThatIsEmptiedUnderLoadAndHasANewFileButNoListYet() {
+    void anEmptiedFolderWithANewFileButNoReceiptsYetIsNotTakenForASoundOne() {
         TestAppender writer = writtenWithoutC();
         SimDisk disk = scene.brokers.disk("A");
         disk.list().forEach(disk::loseFile);
@@ -242,7 +242,7 @@ class BrokerDamageTest {
     }
 
     @Test
-    void norOneWhoseBrokerDiesAsItMakesAListAgain() {
+    void anEmptiedFolderIsNotTakenForSoundIfItsBrokerDiesAsItRewritesItsReceipts() {
         writtenWithoutC();
         SimDisk disk = scene.brokers.disk("A");
         disk.list().forEach(disk::loseFile);

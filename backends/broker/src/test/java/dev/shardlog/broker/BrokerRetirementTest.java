@@ -100,7 +100,7 @@ class BrokerRetirementTest {
     }
 
     @Test
-    void itDoesNotIfTheThirdHasMissedABlock() {
+    void withTwoBrokersLostTheTailIsUnknownIfTheThirdHasMissedABlock() {
         TestAppender writer = scene.written(3);
         scene.appendExceptTo(writer, "C").stopMatching();
         scene.appendExceptTo(writer, "");
@@ -130,7 +130,7 @@ class BrokerRetirementTest {
     }
 
     @Test
-    void norIfItWasPaused() {
+    void withTwoBrokersLostTheTailIsUnknownIfTheThirdWasPaused() {
         TestAppender writer = scene.written(3);
         scene.brokers.node("C").pause();
         loseAllButCWhichMissedTheLastBlock(writer);
@@ -144,7 +144,7 @@ class BrokerRetirementTest {
     }
 
     @Test
-    void norIfItWasJudgedDown() {
+    void withTwoBrokersLostTheTailIsUnknownIfTheThirdWasJudgedDown() {
         TestAppender writer = scene.written(3);
         scene.registry.judge("C", Liveness.DOWN);
         loseAllButCWhichMissedTheLastBlock(writer);
@@ -154,7 +154,7 @@ class BrokerRetirementTest {
     }
 
     @Test
-    void norIfItsWriterHadGivenUpOnIt() {
+    void withTwoBrokersLostTheTailIsUnknownIfTheWriterHadGivenUpOnTheThird() {
         TestAppender writer = scene.written(3);
         Wires.Rule cut = scene.wires.drop(Scene.between("W", "C"));
         writer.appendBlocks(1);
@@ -166,7 +166,7 @@ class BrokerRetirementTest {
     }
 
     @Test
-    void norIfItHadRefusedAppends() {
+    void withTwoBrokersLostTheTailIsUnknownIfTheThirdHadRefusedAppends() {
         TestAppender writer = scene.written(3);
         scene.brokers.disk("C").setCapacity(scene.brokers.disk("C").usedBytes());
         scene.runMillis(1000);

@@ -314,7 +314,7 @@ class BrokerSealTest {
     }
 
     @Test
-    void soIsItOntoASlowBroker() {
+    void aTailThatIsAskedForAgainAndAgainIsRepairedOnceOntoASlowBroker() {
         assertRepairedOnce(Duration.ofMillis(1200));
     }
 

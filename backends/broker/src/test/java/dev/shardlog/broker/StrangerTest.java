@@ -21,7 +21,7 @@ class StrangerTest {
     }
 
     @Test
-    void itDoesNotTestifyForTheHolder() {
+    void aNewBrokerAtAHoldersAddressDoesNotTestifyForIt() {
         scene.appendExceptTo(writer, "C");
         assertThat(writer.durable()).isEqualTo(4);
         scene.brokers.restart("B", scene.brokers.emptyDisk());
@@ -36,7 +36,7 @@ class StrangerTest {
     }
 
     @Test
-    void itsCopyIsNotTheHoldersSecondCopy() {
+    void aCopyOnANewBrokerAtAHoldersAddressDoesNotCountAsTheHolders() {
         scene.appendExceptTo(writer, "AB");
         replaceA();
         scene.wires.drop(between("S", "B").and(message -> message.request() instanceof RepairBlocks));

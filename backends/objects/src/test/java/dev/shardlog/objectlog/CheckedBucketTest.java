@@ -247,7 +247,7 @@ class CheckedBucketTest {
     /** The other is silent, or still counts as down, as when the whole cluster starts. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoTwoThatCannotCompareConfirmAnythingBeforeOneHasWon(boolean countsAsDown) {
+    void twoNodesThatCannotCompareBucketsConfirmNothingBeforeOneHasWon(boolean countsAsDown) {
         putData(start("first", right), 1);
         stop("first");
         wrong.objects().putAll(right.objects());

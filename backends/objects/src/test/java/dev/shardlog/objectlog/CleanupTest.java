@@ -79,7 +79,7 @@ class CleanupTest {
     }
 
     @Test
-    void soItDoesInAStoreThatIsTooFullForTheUploadsThatWait() {
+    void aLaggardPinsOnlyItsOwnDataInAStoreThatIsTooFullForTheUploadsThatWait() {
         scene.write(20, 1000, List.of(laggard, neighbour));
         scene.bucket.setCapacity(30_000, key -> key.contains("/o-"));
         TestAppender waiting = scene.open(4);

@@ -149,13 +149,13 @@ class DamageTest {
 
     @ParameterizedTest
     @ValueSource(ints = {-1, SPAN_BYTE, PAYLOAD_BYTE})
-    void aRecordThatFitsTheRestOfItsRunIsNoBlockEither(int alsoDamaged) {
+    void aRecordThatFitsTheRestOfItsRunDoesNotPoseAsABlock(int alsoDamaged) {
         assertNoPosingAfterDamageTo(
                 IntStream.of(SIZE_BYTE, alsoDamaged).filter(at -> at >= 0).toArray());
     }
 
     @Test
-    void norIsItAfterThreeFlipsThatAgree() {
+    void aRecordDoesNotPoseAsABlockAfterThreeFlipsThatAgree() {
         assertNoPosingAfterDamageTo(SIZE_BYTE, SPAN_BYTE, PAYLOAD_BYTE);
     }
 
@@ -213,7 +213,7 @@ class DamageTest {
     }
 
     @Test
-    void oneThatWasStillOnItsWayWhenTheWatermarkPassedItDoes() {
+    void aLostObjectHoldsUpASealIfItWasOnItsWayWhenTheWatermarkPassedIt() {
         scene.refuseDirectories();
         scene.write(1, appender);
         long incarnation = scene.holder(appender).incarnation();

@@ -35,7 +35,7 @@ class FailingCallsTest {
     }
 
     @Test
-    void norDoesItHoldUpAReadOfItsOwnHistory() {
+    void aServiceThatIsCutOffFromTheStoreHoldsUpNoReadOfItsOwnHistory() {
         scene.write(3, appender);
         scene.end(appender);
         scene.until("it is packed", () -> scene.shared().isEmpty());

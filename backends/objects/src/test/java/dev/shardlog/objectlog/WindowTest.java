@@ -263,7 +263,7 @@ class WindowTest {
     }
 
     @Test
-    void theyGoOnOnceTheCatalogIsFullSinceAnOverloadMayLastForHours() {
+    void windowsAndPacksGoOnUnderOverloadOnceTheCatalogIsFull() {
         List<TestAppender> many =
                 IntStream.range(2, 22).mapToObj(nth -> scene.open(2 * nth)).toList();
         TestAppender large = clogQueue();

@@ -145,7 +145,7 @@ class HttpApiTest {
     }
 
     @Test
-    void thatADocumentIsMissingIsAnAnswerToo() {
+    void anotherNodesAnswerThatADocumentIsMissingEndsAStalledGet() {
         Node slow = new Node(GREEN);
         Node other = new Node(GREEN);
         try (HttpApi api = api(slow, other)) {
@@ -193,7 +193,7 @@ class HttpApiTest {
     }
 
     @Test
-    void anAnswerThatIsNotTheApisIsAFailureToo() {
+    void anAnswerThatIsNotTheApisIsAFailure() {
         Node proxy = new Node(Reply.of(502, "text/html", "<html>".getBytes(UTF_8)));
         try (HttpApi api = api(proxy)) {
             assertFails(api.health(), Failure.Kind.UNKNOWN, "HTTP status 502");

@@ -99,13 +99,13 @@ class NarrowLinkTest {
     }
 
     @Test
-    void oneWhoseBytesStopIsGivenUp() {
+    void aGetWhoseBytesStopIsGivenUp() {
         assertThatThrownBy(() -> insist(2, () -> bucket.get("stalls")))
                 .hasMessageContaining("the object came too slowly");
     }
 
     @Test
-    void soIsOneThatTrickles() {
+    void aGetThatTricklesIsGivenUp() {
         assertThatThrownBy(() -> insist(1, () -> bucket.get("trickles")))
                 .hasMessageContaining("the object came too slowly");
     }

@@ -60,7 +60,7 @@ class SilentEndpointTest {
     }
 
     @Test
-    void itGetsOnlyProbesOnceItsCallsHaveWaited() throws InterruptedException {
+    void aSilentEndpointGetsOnlyProbesOnceItsCallsHaveWaited() throws InterruptedException {
         assertThat(callsToSilentAmong(4)).isPositive();
         assertThat(unanswered.tryAcquire(1, MINUTES)).as("a probe").isTrue();
         assertThat(callsToSilentAmong(40)).isZero();

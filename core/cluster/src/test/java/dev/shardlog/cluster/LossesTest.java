@@ -79,7 +79,7 @@ final class LossesTest {
     }
 
     @Test
-    void anAnnouncedSegmentMayHoldWritesToo() {
+    void losingAnAnnouncedSegmentsBrokersCountsAsALossOfWrites() {
         link(0, new Holder("b1", RUN), new Holder("b2", RUN), new Holder("b3", RUN));
         join("w2", Role.WRITER, "");
         lose("w1");

@@ -204,7 +204,7 @@ class PlansTest {
     }
 
     @Test
-    void norIsOneThatMayHaveHurriedACanarysOrder() {
+    void aPlanOfAnEarlierReleaseThatMayHaveHurriedACanarysOrderIsNotRolledBack() {
         order("b", ONE_BY_ONE, 0, 1, 2, 3);
         order("b", Pacing.AT_ONCE, 0, 1, 2, 3);
         asStoredByAnEarlierRelease();

@@ -23,7 +23,7 @@ class ConnectionLimitTest {
     }
 
     @Test
-    void oneThatHasStalledMakesRoom() {
+    void aLargeRequestThatHasStalledMakesRoomForANewerOne() {
         long[] nowNs = {0};
         ConnectionLimit seats = new ConnectionLimit(() -> 10, 3 << 20, () -> nowNs[0]);
         EmbeddedChannel stalled = new EmbeddedChannel(new ChannelInboundHandlerAdapter());

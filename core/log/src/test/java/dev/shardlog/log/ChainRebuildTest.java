@@ -107,7 +107,7 @@ class ChainRebuildTest extends ShardInMemory {
     }
 
     @Test
-    void itWaitsForAPlaceThatOnlyTheLostMetadataKnew() {
+    void aRebuildWaitsForAPlaceThatOnlyTheLostMetadataKnew() {
         writeAndRoll();
         knowsAllPlaces = false;
         assertThatThrownBy(() -> recover(archived, false)).hasMessageContaining("backend 'memory'");

@@ -165,7 +165,7 @@ final class ReplicaMoverTest {
     }
 
     @Test
-    void norDoesOneWhoseFieldsWouldNotFitInAHeap() {
+    void aSplitWhoseFieldsWouldNotFitInAHeapDoesNotBegin() {
         create(4, AUTO, false);
         freeFields = 999;
         documents = 5_000_000;

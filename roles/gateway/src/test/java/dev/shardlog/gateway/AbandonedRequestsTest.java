@@ -28,13 +28,13 @@ final class AbandonedRequestsTest {
     }
 
     @Test
-    void oneOfUnknownAgeIsRefused() throws IOException {
+    void anAbandonedOrderOfUnknownAgeIsRefused() throws IOException {
         assertThat(register("")).startsWith("HTTP/1.1 503").contains("the connection was closed");
         assertThat(served.get("/_log/consumers").text()).doesNotContain("store");
     }
 
     @Test
-    void oneThatStatesItsVersionIsCarriedOut() throws IOException {
+    void anAbandonedOrderThatStatesItsVersionIsCarriedOut() throws IOException {
         long version = served.get("/_cluster/version").json().get("version").longValue();
         assertThat(register(MetadataVersion.HEADER + ": " + version + "\r\n")).startsWith("HTTP/1.1 200");
     }

@@ -238,7 +238,7 @@ class ActionsTest {
     }
 
     @Test
-    void soDoUpdatesThatReturnTheirSource() {
+    void updatesThatReturnTheirSourceTakeTurnsForMemory() {
         assertTakeTurns(
                 2,
                 "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{},\"_source\":true}\n",

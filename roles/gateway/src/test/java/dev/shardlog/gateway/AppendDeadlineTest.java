@@ -82,7 +82,7 @@ class AppendDeadlineTest {
     }
 
     @Test
-    void aStallBeforeTheRequestIsReadIsTakenFromItsWaitToo() {
+    void aStallBeforeTheRequestIsReadIsTakenFromItsWait() {
         for (int turn = 0; turn < 2; turn++) {
             stallFor(Duration.ofMillis(400));
             world.runFor(Duration.ofMillis(1));

@@ -165,7 +165,7 @@ class DeletingTest {
     }
 
     @Test
-    void norDoesItReadALaterIndexOfTheOldName() {
+    void aGetThatASwapOvertookDoesNotReadALaterIndexOfTheOldName() {
         DocumentClient.Got got = overtakenBySwap(
                 IndexerMessages.GetDocument.class,
                 () -> rig.client.documents().get("shop", "id-0"),

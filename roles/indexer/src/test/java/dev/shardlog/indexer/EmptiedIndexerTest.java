@@ -24,7 +24,7 @@ class EmptiedIndexerTest {
     }
 
     @Test
-    void itHoldsTheLogBeforeItDownloadsTheSnapshot() {
+    void anEmptiedIndexerHoldsTheLogBeforeItDownloadsTheSnapshot() {
         rig.nodes.get("indexer-1").kill();
         SimBucket.Rule download = rig.bucket.hold(call -> call.verb() == SimBucket.Verb.GET);
 
@@ -35,7 +35,7 @@ class EmptiedIndexerTest {
     }
 
     @Test
-    void soDoesOneThatLosesItsFilesWhileItRuns() throws IOException {
+    void anIndexerThatLosesItsFilesWhileItRunsHoldsTheLogBeforeItDownloads() throws IOException {
         SimBucket.Rule download = rig.bucket.hold(call -> call.verb() == SimBucket.Verb.GET);
 
         IndexFiles.keepOnly(rig.disks.get("indexer-1").open(0), Set.of());

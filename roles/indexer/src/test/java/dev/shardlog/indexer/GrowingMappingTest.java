@@ -56,7 +56,7 @@ class GrowingMappingTest {
     }
 
     @Test
-    void soDoAggregations() {
+    void aggregationsSeePricesThatGetTheirFirstCents() {
         JsonNode reply = overtaken("""
                 {"aggs": {"prices": {"stats": {"field": "price"}},
                           "dear": {"filter": {"range": {"price": {"gte": 5}}}}}}""", "{\"price\":9.5}");
@@ -65,7 +65,7 @@ class GrowingMappingTest {
     }
 
     @Test
-    void andSorts() {
+    void aSortSeesPricesThatGetTheirFirstCents() {
         assertThat(overtaken("{\"sort\":[\"price\"]}", "{\"price\":9.5}")
                         .at("/hits/hits/0/sort/0")
                         .doubleValue())
@@ -133,7 +133,7 @@ class GrowingMappingTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"title", "note"})
-    void andExcludesIt(String field) {
+    void aNegatedFuzzyWordExcludesASpellingThatCameAfterTheSurvey(String field) {
         String search = "{'query':{'bool':{'must':{'match':{'title':'oak'}},'must_not':{'fuzzy':{'%s':'recalled'}}}}}"
                 .formatted(field);
         assertThat(total(overtakenAfterSurvey(search, "{'title':'oak recalled','note':'recalled'}")))

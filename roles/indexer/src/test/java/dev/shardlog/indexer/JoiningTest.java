@@ -107,7 +107,7 @@ final class JoiningTest {
     }
 
     @Test
-    void soDoesTheQuestionWhatAWriteDid() {
+    void aQuestionOfOutcomesWhoseReplicaHasLeftGoesByTheNewLayout() {
         Rig rig = new Rig(1, 4, 2, 1, 2).startAll();
         List<Write> writes = IntStream.range(0, 20)
                 .mapToObj(id -> Write.upsert("shop", "p" + id, "{}"))

@@ -371,14 +371,14 @@ class RecoveryTest {
     }
 
     @Test
-    void norDoTheyOnADiskWithNoRoomForBoth() throws IOException {
+    void passingErrorsDoNotCostTheLastCopyOnADiskWithNoRoomForASecond() throws IOException {
         Rig rig = filled(1);
         rig.bucket.objects().remove(oldestPack(rig));
         assertFilesOutlastErrors(rig, 0);
     }
 
     @Test
-    void norDoTheyWhenTheLogStartsAtZeroButHasAHole() throws IOException {
+    void passingErrorsDoNotCostTheLastCopyWhenTheLogStartsAtZeroButHasAHole() throws IOException {
         Rig rig = filled(1);
         rig.keepsWholeLog = true;
         rig.unreadablePosition = 150;
@@ -387,7 +387,7 @@ class RecoveryTest {
     }
 
     @Test
-    void norDoTheyWhenAPeerDiesWhileItLendsItsFiles() throws IOException {
+    void passingErrorsDoNotCostTheLastCopyWhenAPeerDiesWhileItLendsItsFiles() throws IOException {
         Rig rig = filled(new Rig(1, 1, 2));
         rig.bucket.objects().remove(snapshot(rig).manifest());
         rig.tamper = (from, answer) -> {

@@ -125,7 +125,7 @@ class SnapshotsTest {
     }
 
     @Test
-    void soDoesAnEarlierManifestOfTheSamePartition() {
+    void anEarlierManifestOfTheSamePartitionCountsAsDamage() {
         Rig rig = started(1, 1);
         Partition partition = rig.state.layout().partitions().getFirst();
         write(rig, 200);

@@ -267,7 +267,7 @@ class UpgradeTest {
 
     /** The second condition names the first write's position, so that one had been answered as applied. */
     @Test
-    void norIsOneThatTheOldFilesDoNotCover() {
+    void aConditionThatHeldIsNotUndoneIfTheOldFilesDoNotCoverIt() {
         Rig rig = new Rig(1, 1, 1);
         List<LogRecord> log = rig.log.getFirst();
         rig.commit(new Mappings().extend(rig.state, "shop", new Declaration(Map.of())));
@@ -322,7 +322,7 @@ class UpgradeTest {
     /** The log is the same if the first upsert was applied and the sender of the second got 409. */
     @Test
     @KnownBug(id = "loss-15", failsWith = "an update that had got 200")
-    void norIsOneThatNoLaterConditionNames() {
+    void aConditionThatHeldIsNotUndoneIfNoLaterConditionNamesIt() {
         Rig rig = new Rig(1, 1, 1);
         List<LogRecord> log = rig.log.getFirst();
         byte[] sold = "{\"stock\":99}".getBytes(UTF_8);

@@ -160,7 +160,7 @@ final class MetadataClientTest {
     }
 
     @Test
-    void thoseFarBehindGetTheWholeState() {
+    void nodesThatAreFarBehindGetTheWholeState() {
         int behind = rig.follower(1);
         Wires.Rule cutOff = wires.isolate("m" + behind);
         List<Wires.Message> fetches = record(FetchState.class);

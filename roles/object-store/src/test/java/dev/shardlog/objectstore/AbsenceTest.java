@@ -44,7 +44,7 @@ class AbsenceTest {
     }
 
     @Test
-    void itsDeletedObjectsAreNotReadEvenBeforeItHasComparedItself() {
+    void aReturningNodesDeletedObjectsAreNotReadEvenBeforeItHasComparedItself() {
         Wires.Rule cutOff = deleteWhileNodeTwoIsCutOff();
         Wires.Rule scans = world.wires().drop(sent -> sent.request() instanceof StoreScan);
         cutOff.lift();
@@ -63,7 +63,7 @@ class AbsenceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoTheyReturnBesideAnOldDisk(boolean powerFails) {
+    void anAbsentNodesDeletedObjectsDoNotReturnBesideAnOldDisk(boolean powerFails) {
         world.await(store.put(0, "deleted", 10));
         store.settle();
         SimDisk old = store.disk(1).copy();
@@ -104,7 +104,7 @@ class AbsenceTest {
     }
 
     @Test
-    void norDoesItFailReadsWhileItStaysLeftOut() {
+    void anUnacknowledgedPutOnANodeThatStaysLeftOutFailsNoRead() {
         Wires.Rule cutOff = cutOffNodeTwoWithAPutThatOnlyItHas();
         world.wires().drop(sent -> sent.request() instanceof StoreScan);
         cutOff.lift();
@@ -114,7 +114,7 @@ class AbsenceTest {
 
     @Test
     @KnownBug(id = "hang-25", failsWith = "a listing with one node dead")
-    void norWhenAnotherNodeDiesJustAsItReturns() {
+    void listingsGoOnWhenANodeDiesJustAsAnotherReturnsWithAnUnacknowledgedPut() {
         Wires.Rule cutOff = cutOffNodeTwoWithAPutThatOnlyItHas();
         store.hosts[1].kill();
         cutOff.lift();
@@ -213,13 +213,13 @@ class AbsenceTest {
     }
 
     @Test
-    void andWhileOneDiskHangs() {
+    void tombstonesGoWhileOneDiskHangs() {
         store.disk(2).setMaxDelay(Duration.ofDays(1));
         assertTombstonesGoOnNodeZero();
     }
 
     @Test
-    void andWhenAnotherNodeDiesJustAsTheAbsentOneReturns() {
+    void tombstonesGoWhenANodeDiesJustAsAnAbsentOneReturns() {
         Wires.Rule cutOff = deleteWhileNodeTwoIsCutOff();
         world.await(store.delete(0, List.of("kept")));
         store.hosts[1].kill();

@@ -35,7 +35,7 @@ class ChaosTest {
     }
 
     @Test
-    void soItIsWhenNodesAreAbsentForLongEnoughToBeLeftOut() {
+    void everyHistoryIsLinearizableWhenNodesAreAbsentForLongEnoughToBeLeftOut() {
         playSeeds(seed -> new Run(seed, false, true));
     }
 

@@ -82,7 +82,7 @@ class LastCopyTest {
     }
 
     @Test
-    void norIsItAbsentBesideAnOldDisk() {
+    void aNewObjectWithNoSoundHeaderIsNotTakenForAbsentBesideAnOldDisk() {
         world.await(store.put(0, "old", 100));
         store.settle();
         SimDisk old = store.disk(1).copy();
@@ -114,7 +114,7 @@ class LastCopyTest {
 
     /** The disks are the same as if the put had been acknowledged, and its second disk had come back old. */
     @Test
-    void afterAPowerLossItStopsTheStoreUntilItIsDeleted() {
+    void afterAPowerLossAnUnacknowledgedPutsDamagedHeaderStopsTheStoreUntilItIsDeleted() {
         world.await(store.put(0, "a", 100));
         store.settle();
         putOnOneNode(0, BucketContract.bytes(200));
@@ -235,7 +235,7 @@ class LastCopyTest {
     }
 
     @Test
-    void norDoesItWhenNothingIsLeftOfTheLaterOne() {
+    void anEarlierPutWithTheSameChecksumDoesNotPassForOneOfWhichNothingIsLeft() {
         byte[] earlier = withFixedChecksum(1);
         int checksum = Bytes.crc32c(earlier, 0, earlier.length);
         world.await(store.nodes[0].quorums().put("a", earlier, checksum));

@@ -32,7 +32,7 @@ class OldDiskFormatTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void itOpensWholeWhereverThePowerFailsInItsFirstRun(int count) throws IOException {
+    void aDiskOfTheOldFormatOpensWholeWhereverThePowerFailsInItsFirstRun(int count) throws IOException {
         for (int changes = 0; changes < 30; changes++) {
             SimStore store = new SimStore(changes, count);
             for (int node = 0; node < count; node++) {

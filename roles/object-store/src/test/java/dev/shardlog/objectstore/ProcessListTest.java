@@ -27,7 +27,7 @@ class ProcessListTest {
     }
 
     @Test
-    void norAtAnotherPlaceInTheList() {
+    void aDiskIsNotOpenedAtAnotherPlaceInTheList() {
         SimStore store = new SimStore(1, 5);
         store.settle();
         assertThatThrownBy(() -> store.restart(1, store.disk(0).copy())).hasMessageContaining("process 2 of 5");

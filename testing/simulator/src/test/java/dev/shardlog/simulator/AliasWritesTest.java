@@ -92,7 +92,7 @@ class AliasWritesTest {
     }
 
     @Test
-    void soDoesTheResendOfARequestWithAKey() {
+    void aKeyedResendAfterASwapFinishesItsRequestInTheOldIndex() {
         scene.change(pointing("old"));
         ProducerId key = ProducerId.claimed(
                 7, append(first, 1, scene.writes("other", 1)).getFirst().timestamp());
@@ -357,7 +357,7 @@ class AliasWritesTest {
     }
 
     @Test
-    void itIsNotMovedBehindItsProducersLaterWriteToThatIndex() {
+    void aWriteThatAnAliasOvertakesIsNotMovedBehindItsProducersLaterWriteToThatIndex() {
         Write first = heldOnlyUnderItsOwnName();
         List<Ack> later = new ArrayList<>();
         CompletableFuture<List<Ack>> acks = overtakenByAlias(scene.producer("java"), first, first.to("new"), later);
@@ -373,7 +373,7 @@ class AliasWritesTest {
     }
 
     @Test
-    void norDoesItFollowLaterWritesToOtherIndexes() {
+    void aWriteThatAnAliasOvertakesIsNotMovedBehindLaterWritesToOtherIndexes() {
         Write first = heldOnlyUnderItsOwnName();
         Producer java = scene.producer("java");
         CompletableFuture<List<Ack>> acks =

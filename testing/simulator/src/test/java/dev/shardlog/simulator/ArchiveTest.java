@@ -74,7 +74,7 @@ final class ArchiveTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
-    void itHoldsEveryArchivedVersionThroughCrashesLatePutsAndLateListings(long seed) {
+    void theArchiveHoldsEveryArchivedVersionThroughCrashesLatePutsAndLateListings(long seed) {
         Rig rig = new Rig(seed, 3);
         Clients clients = new Clients(rig.cluster);
         rig.changeFor(2);
@@ -173,7 +173,7 @@ final class ArchiveTest {
     }
 
     @Test
-    void itsEndStopsOldMetadataThatNoNodeKnowsToBeOld() {
+    void theArchivesEndStopsOldMetadataThatNoNodeKnowsToBeOld() {
         Rig rig = new Rig(1, 1);
         rig.changeFor(2);
         SimDisk old = rig.cluster.node("metadata-1").disk().copy();

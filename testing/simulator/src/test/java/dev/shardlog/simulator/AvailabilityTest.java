@@ -137,7 +137,8 @@ final class AvailabilityTest {
 
     @ParameterizedTest
     @CsvSource({"2, brokers, false", "2, brokers, true", "2, objects, false", "2, objects, true", "1, brokers, true"})
-    void soItDoesToAnIdleHeirAndGetsNoneBackUntilItWorks(int shards, String backend, boolean mustStay) {
+    void aWriterWhoseAppendsAreLostYieldsToAnIdleHeirAndGetsNoShardUntilItWorks(
+            int shards, String backend, boolean mustStay) {
         Scene scene = withTwoWriters(shards, backend);
         scene.world.await(
                 scene.clients.commit(new OrderCommand.Exclude(backend.equals(BROKERS) ? OBJECTS : BROKERS, mustStay)));
@@ -154,7 +155,7 @@ final class AvailabilityTest {
 
     @Test
     @KnownBug(id = "hang-13", failsWith = "the shard's owner")
-    void andToAnHeirWithNoShardWhenOnlyObjectsMayBeUsed() {
+    void aWriterWhoseAppendsAreLostYieldsToAnHeirWithNoShardWhenOnlyObjectsMayBeUsed() {
         Scene scene = withTwoWriters(1, OBJECTS);
         scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
         String owner = scene.owner(0);
@@ -212,7 +213,7 @@ final class AvailabilityTest {
     }
 
     @Test
-    void aTakeoverLeavesSuchAWriterToo() {
+    void shardsLeaveAWriterWhoseSealsAreLostInATakeover() {
         Scene scene = withTwoWriters(2, BROKERS);
         String owner = scene.owner(0);
         loseAllButKnocks(scene, owner);
@@ -222,7 +223,7 @@ final class AvailabilityTest {
     }
 
     @Test
-    void andNoneComesBackToIt() {
+    void aRestartedWriterWhoseSealsAreLostGetsShardsOnlyOnceItWorks() {
         Scene scene = withTwoWriters(4, BROKERS);
         String owner = scene.owner(0);
         Wires.Rule lost = loseAllButKnocks(scene, owner);

@@ -27,7 +27,7 @@ class CutHealthTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"writer-1", "indexer-1"})
-    void itIsRedIfAWriterThatTheMetadataDoesNotHearReachesNoBackend(String asked) {
+    void healthIsRedIfAWriterThatTheMetadataDoesNotHearReachesNoBackend(String asked) {
         scene.call(0).await();
         cut(List.of("writer-1"), scene.cluster.names(Role.METADATA, Role.BROKER, Role.OBJECT_LOG));
         CompletableFuture<?> write = scene.call(0).send();

@@ -53,7 +53,7 @@ class FullOfOpenSegmentsTest {
     }
 
     @Test
-    void aShorterRetentionFreesThem() {
+    void aShorterRetentionFreesBrokersThatAreFullOfOpenSegments() {
         Scene scene = onlyOn(BROKERS, SHARDS, 1, 0);
         writeToEachShard(scene);
         scene.cluster
@@ -82,7 +82,7 @@ class FullOfOpenSegmentsTest {
     }
 
     @Test
-    void soItDoesAfterAFallbackToADeadBucket() {
+    void aShorterRetentionFreesFullBrokersAfterAFallbackToADeadBucket() {
         Scene scene = onlyOn(BROKERS, SHARDS, 1, 0);
         writeToEachShard(scene);
         scene.cluster.bucket().refuse(call -> true);
@@ -129,7 +129,7 @@ class FullOfOpenSegmentsTest {
 
     @Test
     @KnownBug(id = "hang-4", failsWith = "shards that are not cleaned up")
-    void norDoDisksThatAnotherProgramHasFilled() {
+    void aShorterRetentionFreesDisksThatAnotherProgramHasFilled() {
         Scene scene = onlyOn(BROKERS, SHARDS, 1, 0);
         writeToEachShard(scene);
         scene.cluster
@@ -140,7 +140,7 @@ class FullOfOpenSegmentsTest {
 
     @Test
     @KnownBug(id = "hang-4", failsWith = "shards that are not cleaned up")
-    void norDoesAStoreWhoseNextSnapshotIsLargerThanWhatTheLogLeavesFree() {
+    void aShorterRetentionFreesAStoreThatHasNoRoomForItsNextSnapshot() {
         Scene scene = onlyOn(OBJECTS, 1, 1, 1);
         SimBucket.Rule notYet = scene.cluster.bucket().refuse(call -> call.key().contains(SnapshotPointers.PREFIX));
         Http http = new Http(scene.cluster, "shopper");
@@ -167,7 +167,7 @@ class FullOfOpenSegmentsTest {
     /** Writes wait in every shard, and a resend of the first ones must find its receipt after all is cleaned up. */
     @ParameterizedTest
     @MethodSource("cases")
-    void soItDoesUnderWritesThatWait(String backend, Meanwhile meanwhile) {
+    void aShorterRetentionFreesAFullBackendUnderWritesThatWait(String backend, Meanwhile meanwhile) {
         Scene scene = onlyOn(backend, SHARDS, 2, 0);
         Scene.Call first = scene.call(0);
         Ack firstAck = first.await();

@@ -492,7 +492,7 @@ final class LateRequestsTest {
             PUT /blue/_alias/shop | DELETE /*/_alias/sh*
             PUT /bl*/_alias/shop  | DELETE /blue/_alias/shop
             """)
-    void alsoToOnesThatFindNoSuchAlias(String order, String later) {
+    void aLateOrderYieldsToOnesThatFindNoSuchAlias(String order, String later) {
         doing("PUT /blue").run();
         HttpHeaders headers = asOfNow();
         assertThat(world.await(send(SLOW, later, asOfNow(), false)).status()).isEqualTo(404);

@@ -93,7 +93,7 @@ final class LaterHistoryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 100})
-    void aNodeThatStartsLateStopsThemHoweverFarTheyHaveGone(int commands) {
+    void aNodeThatStartsLateStopsOldMembersHoweverFarTheyHaveGone(int commands) {
         for (int n = 0; n < commands; n++) {
             world.await(cluster.process("coordinator-1").metadata().commit(Command.Put.NOTHING));
         }
@@ -104,7 +104,7 @@ final class LaterHistoryTest {
     }
 
     @Test
-    void theyStayStoppedAfterARestartWithoutThatNode() {
+    void oldMembersStayStoppedAfterARestartWithoutTheNodeThatStoppedThem() {
         cluster.reboot("broker-1");
         assertStoppedBy("broker-1");
         stopAll();

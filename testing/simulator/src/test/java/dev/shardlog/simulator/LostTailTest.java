@@ -158,7 +158,7 @@ class LostTailTest {
 
     @ParameterizedTest
     @EnumSource
-    void norDoesOneThatStartsFromWhatIsAhead(Ahead ahead) {
+    void anIndexerThatStartsAheadOfTheLogSkipsNoWrite(Ahead ahead) {
         Scene scene = scene(1);
         Http http = new Http(scene.cluster, "shopper");
         http.await("PUT /shop/_doc/first", "{}");

@@ -88,7 +88,7 @@ class MetadataOutageTest {
     }
 
     @Test
-    void norDoesASwitchToItThatMeetsTheOutageStopWrites() {
+    void writesGoOnWhenASwitchToARestartedServiceMeetsAMetadataOutage() {
         scene.cluster.reboot("object-log-1");
         scene.cluster.node("object-log-2").kill();
         scene.runMillis(15_000);
@@ -149,7 +149,7 @@ class MetadataOutageTest {
     }
 
     @Test
-    void soDoesADeleteThatWouldMakeItsIndex() {
+    void aDeleteThatWouldMakeItsIndexWaitsOutsideTheLog() {
         Scene shop = shop();
         Http http = shopWithoutMetadata(shop);
         CompletableFuture<Integer> refused = status(http, "DELETE /absent/_doc/1?version=5&version_type=external", "");

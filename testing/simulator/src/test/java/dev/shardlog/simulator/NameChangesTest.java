@@ -235,7 +235,7 @@ class NameChangesTest {
     }
 
     @Test
-    void norOneWhoseFirstWriteIsNotDurableYet() {
+    void anAliasDoesNotTakeANameWhoseFirstWriteIsNotDurableYet() {
         world.await(write("blue", 1));
         Wires.Rule slow = world.wires().hold(message -> message.request() instanceof AppendBlocks);
         CompletableFuture<List<Ack>> first = write("sale", 1);
@@ -286,7 +286,7 @@ class NameChangesTest {
     }
 
     @Test
-    void norOneThatARepeatedDropFollows() {
+    void aDeclarationDoesNotOvertakeAWriteThatARepeatedDropFollows() {
         http.await("PUT /sale", "");
         http.await("DELETE /sale", "");
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
@@ -342,7 +342,7 @@ class NameChangesTest {
     }
 
     @Test
-    void theyDoNotSpoilEachOthersCommits() {
+    void aliasesThatAreMadeAtOnceDoNotSpoilEachOthersCommits() {
         AtomicInteger commits = new AtomicInteger();
         world.wires().drop(message -> {
             if (message.request() instanceof MetadataProtocol.CommitCommand && !message.answer()) {
@@ -360,7 +360,7 @@ class NameChangesTest {
     }
 
     @Test
-    void oneThatIsSlowIsNotOvertakenByAnotherAlias() {
+    void aSlowAliasIsStillMadeWhenAnotherAliasComesFirst() {
         Wires.Rule slow = world.wires()
                 .hold(message -> (message.request() instanceof Detour.ForHold
                                 || (message.request() instanceof HoldNames hold
@@ -475,7 +475,7 @@ class NameChangesTest {
     }
 
     @Test
-    void alsoAfterThatAliasHasMoved() {
+    void aKeyThatWasClaimedUnderTheIndexsNameIsResentThroughAnAliasThatHasMoved() {
         Http.Answer first = keyed("POST /blue/_doc", "{}");
         assertThat(keyed("POST /shop/_doc", "{}").status()).isEqualTo(201);
         http.await("PUT /green", "{\"aliases\":{\"shop\":{\"is_write_index\":true}}}");

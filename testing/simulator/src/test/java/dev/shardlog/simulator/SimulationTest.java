@@ -24,7 +24,7 @@ class SimulationTest {
 
     /** None has indexers, which would take several times as long. */
     @Test
-    void soDoThoseInWhichAddressesAndMembersChange() {
+    void seedsInWhichAddressesAndMembersChangeKeepEveryPromise() {
         assertThat(LongStream.range(0, 40)
                         .parallel()
                         .mapToObj(nth -> Simulation.run(Simulation.FIRST_WITH_MOVES + 5 * nth)))

@@ -52,7 +52,7 @@ class StaleAnswersTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norThatARequestConflictsWithOneThatItNeverReleased(boolean isKey) {
+    void aDeposedWriterDoesNotSayThatARequestConflictsWithOneThatItNeverReleased(boolean isKey) {
         Scene scene = new Scene(1, "brokers");
         scene.runMillis(6000);
         String old = scene.owner(0);

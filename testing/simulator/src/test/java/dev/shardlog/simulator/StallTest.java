@@ -128,7 +128,7 @@ class StallTest {
     }
 
     @Test
-    void itsHeirsBeginOnTheBrokersWhileTheStoreIsCold() {
+    void aWritersHeirsBeginOnTheBrokersWhileTheStoreIsCold() {
         Day day = new Day(BROKERS, 1);
         day.scene.order(OBJECTS);
         day.scene.runMillis(100);

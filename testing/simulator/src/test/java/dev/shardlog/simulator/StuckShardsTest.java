@@ -52,7 +52,7 @@ class StuckShardsTest {
     /** Without the metadata, they cannot leave the dead services. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
-    void norDoThoseOnDeadServicesOfTheSameBackend(int dead) {
+    void shardsOnDeadServicesStarveNoOtherOfTheSameBackend(int dead) {
         assertOthersTakeLargeWrites(
                 dead, (scene, service) -> scene.cluster.node(service).kill());
     }
@@ -81,7 +81,7 @@ class StuckShardsTest {
 
     @Test
     @KnownBug(id = "hang-9", failsWith = "a large write to a healthy shard")
-    void norDoThoseOnThreeServicesThatAnswerAndStoreNothing() {
+    void shardsOnThreeServicesThatAnswerAndStoreNothingStarveNoOther() {
         assertOthersTakeLargeWrites(
                 3,
                 (scene, service) ->

@@ -66,7 +66,7 @@ class TwoBrokersLostTest {
     }
 
     @Test
-    void itGoesOnIfTheThirdHasAllThatAnyoneSaw() {
+    void aShardGoesOnIfItsThirdBrokerHasAllThatAnyoneSaw() {
         SimConsumer reader = scene.clients.consumer("reader", false).follow().commit();
         scene.call(0).await();
         scene.until("it is read", () -> reader.hasReached(Map.of(0, 1L)));
@@ -94,7 +94,7 @@ class TwoBrokersLostTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void itWaitsIfTheThirdWasCutOff(boolean hearsOfItOnlyAfterwards) {
+    void aShardWaitsIfItsThirdBrokerWasCutOff(boolean hearsOfItOnlyAfterwards) {
         List.of(0, 1, 2).forEach(write -> scene.call(0).await());
         scene.runMillis(100);
         Wires.Rule cut = scene.world.wires().isolate("broker-3");
@@ -120,7 +120,7 @@ class TwoBrokersLostTest {
     }
 
     @Test
-    void itWaitsIfTheThirdIsSealedBeforeItHearsThatItWasCutOff() {
+    void aShardWaitsIfItsThirdBrokerIsSealedBeforeItHearsThatItWasCutOff() {
         List.of(0, 1, 2).forEach(write -> scene.call(0).await());
         scene.runMillis(100);
         Wires.Rule cut = scene.world.wires().isolate("broker-3");
@@ -169,7 +169,7 @@ class TwoBrokersLostTest {
     }
 
     @Test
-    void itWaitsIfAReaderHasSeenMore() {
+    void aShardWaitsIfAReaderHasSeenMoreThanItsThirdBrokerHas() {
         SimConsumer reader = scene.clients.consumer("reader", false).follow();
         missTheLastWrite().lift();
         scene.until("it is read", () -> reader.hasReached(Map.of(0, 4L)));
@@ -179,7 +179,7 @@ class TwoBrokersLostTest {
     }
 
     @Test
-    void itWaitsIfAConsumerHasCommittedMoreAndStopped() {
+    void aShardWaitsIfAStoppedConsumerHasCommittedMoreThanItsThirdBrokerHas() {
         scene.clients.consumer("reader", false);
         missTheLastWrite().lift();
         commit(new ConsumerCommand.Pass(
@@ -190,7 +190,7 @@ class TwoBrokersLostTest {
     }
 
     @Test
-    void itWaitsIfTheLastWriterLivesAndHasAcknowledgedMore() {
+    void aShardWaitsIfItsLastWriterLivesAndHasAcknowledgedMoreThanIsLeft() {
         Wires.Rule cut = missTheLastWrite();
         Wires.Rule links = scene.holdLinksOf(first);
         String heir = scene.cluster.names(Role.WRITER).stream()
@@ -210,7 +210,7 @@ class TwoBrokersLostTest {
     }
 
     @Test
-    void itWaitsIfTheLastWriterIsCutOffFromTheMetadataAndHasAcknowledgedMore() {
+    void aShardWaitsIfAWriterCutOffFromTheMetadataHasAcknowledgedMoreThanIsLeft() {
         Wires.Rule cut = missTheLastWrite();
         Wires.Rule unheard = scene.world.wires().drop(scene.between(first, "metadata", false));
         List.of("broker-1", "broker-2").forEach(name -> scene.cluster.node(name).kill());

@@ -110,7 +110,7 @@ class UnheardDeletionTest {
     }
 
     @Test
-    void norWhileItIsPaused() {
+    void nothingIsDeletedWhileAWriterIsPaused() {
         cluster.node(WRITER).pause();
         Wires.Rule news = world.wires()
                 .hold(message -> message.to().equals(WRITER) && message.from().startsWith("metadata"));
@@ -138,7 +138,7 @@ class UnheardDeletionTest {
     }
 
     @Test
-    void norIfItIsLostJustBeforeTheWarning() {
+    void nothingIsDeletedIfAWriterIsLostJustBeforeItHoldsTheName() {
         Wires.Rule deaf = cutWriterFrom("metadata");
         CompletableFuture<Http.Answer> deletion = ask("DELETE /shop", "");
         holdWarning(false);
@@ -153,7 +153,7 @@ class UnheardDeletionTest {
     }
 
     @Test
-    void oneThatIsLostJustAfterItHoldsTheName() {
+    void laterWritesAreKeptIfAWriterIsLostJustAfterItHoldsTheName() {
         Wires.Rule deaf = cutWriterFrom("metadata");
         CompletableFuture<Http.Answer> deletion = ask("DELETE /shop", "");
         holdWarning(true).lift();
@@ -170,7 +170,7 @@ class UnheardDeletionTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void oneThatIsCutOffFromTheMetadataHoldsOnlyThatName(boolean bySwap) {
+    void aWriterThatIsCutOffFromTheMetadataHoldsOnlyTheDeletedName(boolean bySwap) {
         http.await("PUT /next", "");
         Wires.Rule cut = cutWriterFrom("metadata");
         CompletableFuture<Http.Answer> deletion = bySwap ? ask("POST /_aliases", SWAP) : ask("DELETE /shop", "");

@@ -85,7 +85,7 @@ class WriterMemoryTest {
     }
 
     @Test
-    void idempotencyKeysLeaveThatRoomToo() {
+    void idempotencyKeysLeaveRoomForAnotherWritersShards() {
         for (int key = 0; key < 40 * SHARDS; key++) {
             var _ = scene.new Call(ProducerId.claiming(key), 1, key % SHARDS).attempt(Duration.ofSeconds(1));
             scene.runMillis(5);

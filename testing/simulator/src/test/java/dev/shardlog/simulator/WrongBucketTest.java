@@ -24,7 +24,7 @@ class WrongBucketTest {
 
     @ParameterizedTest
     @CsvSource({"0, true", "1, true", "0, false", "1, false"})
-    void itStoresNothingThereAndEndsNoSegmentByIt(int which, boolean labelled) {
+    void aServiceStoresNothingInAWrongBucketAndEndsNoSegmentByIt(int which, boolean labelled) {
         writeToEveryShard();
         List<String> services = scene.cluster.names(Role.OBJECT_LOG);
         String stray = services.get(which);

@@ -195,7 +195,7 @@ class StoredFormatTest {
     }
 
     @Test
-    void norWhenItsFileHasLostItsHeaderToo() throws IOException {
+    void aPayloadIsNotTakenForABlockWhenItsFileHasLostItsHeader() throws IOException {
         Bench bench = new Bench();
         bench.restart();
         bench.write(forgery(0));
@@ -228,7 +228,7 @@ class StoredFormatTest {
     }
 
     @Test
-    void norInAFileOfFormatOneWhereOneFlipCostsOnlyItsBlock() throws IOException {
+    void inFormatOneNoPayloadIsTakenForABlockAndOneFlipCostsOnlyItsBlock() throws IOException {
         List<Block> blocks = new ArrayList<>(forgery(0));
         List<Block> sound = blocks(List.of(10, 20));
         blocks.addAll(sound);

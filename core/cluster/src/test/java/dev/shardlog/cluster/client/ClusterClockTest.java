@@ -119,7 +119,7 @@ class ClusterClockTest {
     }
 
     @Test
-    void norDoesOneOfTwoMachines() {
+    void neitherOfTwoMachinesHasAMajorityOfTheSources() {
         assertThat(hostsRead(List.of("a", "b"), "")).containsExactlyInAnyOrder("a", "a", "b", "b");
     }
 

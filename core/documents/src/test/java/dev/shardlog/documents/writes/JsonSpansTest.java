@@ -20,7 +20,7 @@ class JsonSpansTest {
     private final Random random = new Random(1);
 
     @Test
-    void itFindsTheMembersThatTheParserFinds() {
+    void spansFindTheMembersThatTheParserFinds() {
         for (int round = 0; round < 20_000; round++) {
             List<String> values = new ArrayList<>();
             byte[] bytes = (space() + object(3, values) + space()).getBytes(UTF_8);

@@ -17,7 +17,7 @@ class WindowTest {
     }
 
     @Test
-    void itKeepsTheSparesOfAUsualQueryAndNotThoseOfADeepOne() {
+    void aWindowKeepsTheSparesOfAUsualQueryAndNotThoseOfADeepOne() {
         Window usual = spareAt(3);
         Window deep = spareAt(10);
         window.shrink();

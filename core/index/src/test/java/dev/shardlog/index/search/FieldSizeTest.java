@@ -21,7 +21,7 @@ class FieldSizeTest {
     }
 
     @Test
-    void theyCountTheSameBesideAnyOthers() throws IOException {
+    void aLongTextsWordsAreCountedTheSameBesideOtherTexts() throws IOException {
         assertThat(wordsOfLast(920, 1045)).isEqualTo(wordsOfLast(1045));
     }
 

@@ -58,7 +58,7 @@ class StoreMemoryTest {
     }
 
     @Test
-    void changesOfManyColumns() throws Exception {
+    void changesOfManyColumnsStayWithinTheBudget() throws Exception {
         Copy copy = copy(members(100, n -> "\"f" + n + "\":{\"type\":\"double\"}"));
         fill(copy, DOCUMENTS, doc -> members(10, n -> "\"f" + (doc + 10 * n) % 100 + "\":" + random.nextDouble()));
         copy.settle();
@@ -66,7 +66,7 @@ class StoreMemoryTest {
     }
 
     @Test
-    void oneWriteThatChangesManyColumns() throws Exception {
+    void oneWriteThatChangesManyColumnsStaysWithinTheBudget() throws Exception {
         Copy copy = copy(members(100, n -> "\"f" + n + "\":{\"type\":\"double\"}"));
         IntFunction<String> prices = doc -> members(100, n -> "\"f" + n + "\":" + random.nextDouble());
         fill(copy, DOCUMENTS, prices);

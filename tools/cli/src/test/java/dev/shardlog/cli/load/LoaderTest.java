@@ -81,7 +81,7 @@ class LoaderTest {
     }
 
     @Test
-    void alsoFarApart() throws IOException {
+    void saysThatRowsReplacedOthersThatWereFarAway() throws IOException {
         Stream<String> twice = IntStream.range(0, 2 * ROWS).mapToObj(n -> "{\"id\":" + n % ROWS + "}");
         loader(twice, writes -> completedFuture(Rejections.NONE)).run();
 

@@ -278,7 +278,7 @@ class MisreadingTest implements RowSink {
     }
 
     @Test
-    void alsoBelowATitle() throws IOException {
+    void aSemicolonIsFoundToBeTheDelimiterBelowATitle() throws IOException {
         read("f.csv", "Sortiment\nid;Preis, netto\n1;24,50\n2;3,50\n");
         assertThat(rows).containsExactly("{'id':1,'Preis, netto':24.50}", "{'id':2,'Preis, netto':3.50}");
     }
@@ -293,7 +293,8 @@ class MisreadingTest implements RowSink {
     @CsvSource(
             delimiter = ' ',
             value = {", | 1", ", | 3", "; , 1", "; , 3", ", ; 2"})
-    void norDoSeveralMakeOneOfAnyCharacterInALongList(String delimiter, String within, int ragged) throws IOException {
+    void raggedRowsDoNotMakeADelimiterOfAnyCharacterInALongList(String delimiter, String within, int ragged)
+            throws IOException {
         String tags = String.join(within, "kitchen", "pots", "steel", "sale");
         String file =
                 "id#name#tags\n" + ("1#Pot#" + tags + "\n").repeat(9) + ("2#Pan# large#" + tags + "\n").repeat(ragged);
@@ -445,7 +446,7 @@ class MisreadingTest implements RowSink {
     }
 
     @Test
-    void alsoIfThatReleaseReadARowWhichIsLeftOutNow() throws IOException {
+    void rowsReplaceAnEarlierReleasesDocumentsEvenIfItReadARowThatIsLeftOutNow() throws IOException {
         mapped = Map.of("article", Field.DYNAMIC_TEXT, "stock", Field.DYNAMIC_DOUBLE);
         read("f.csv", "article,stock\n1000,1\n1001,2\nTotal,3.0\n");
         assertThat(rows).contains(superseding(2, "{'article':'1001','stock':2.0}"));
@@ -496,14 +497,14 @@ class MisreadingTest implements RowSink {
     }
 
     @Test
-    void alsoFarDownAndAmongCommas() throws IOException {
+    void aCellOfTsvMayStartWithAQuotedWordFarDownAndAmongCommas() throws IOException {
         read("f.txt", "id\ttitle\n" + "A\tLamp, 24' tall\n".repeat(20_000) + "B\t'Nordic', pine");
         assertThat(ids).hasSize(20_001);
         assertThat(rows.getLast()).contains("\\'Nordic\\', pine");
     }
 
     @Test
-    void butNotBesideACellThatQuotesMayEnclose() {
+    void aQuotedWordInTsvIsRefusedBesideACellThatQuotesMayEnclose() {
         for (String cell : List.of("'Lamp'", "'A ''tall'' lamp' ", "'Two\nlines'", "''")) {
             assertThatThrownBy(() -> read("f.tsv", "id\ttitle\nA\t'Nordic' pine shelf\nB\t" + cell + "\n"))
                     .hasMessageContaining("--quotes text");

@@ -21,7 +21,7 @@ class WarmUpTest {
 
     /** An indexer opens its files at the same time. */
     @Test
-    void itHoldsLittleOfTheHeap() {
+    void aWarmUpHoldsLittleOfTheHeap() {
         everyRequestIsAnswered(Role.INDEXER);
         long before = liveBytes();
         try (WarmUp warmUp = new WarmUp(Role.INDEXER)) {
