@@ -84,7 +84,7 @@ public final class Cut {
         return found[0];
     }
 
-    private static boolean isText(@Nullable Field field, int bytes) {
+    static boolean isText(@Nullable Field field, int bytes) {
         return field == null || !field.isLive() || (bytes >= LONG_STRING_BYTES && isOnlyStored(field));
     }
 

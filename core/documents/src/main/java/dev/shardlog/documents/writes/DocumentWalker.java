@@ -88,6 +88,16 @@ public final class DocumentWalker {
         return new DocumentWalker(mapping, sink, APPLIED);
     }
 
+    /** For checking single values of a record with these rules, and giving them to a sink. */
+    static DocumentWalker ofRecord(Mapping mapping, Sink sink, int rules) {
+        return new DocumentWalker(mapping, sink, rules);
+    }
+
+    /** Whether the mapping takes the values so far as it is. */
+    boolean lacksNoField() {
+        return missing.isEmpty();
+    }
+
     private static Map<String, Field> walk(DocumentWalker walker, byte[] document) {
         try (JsonParser parser = JsonObject.enter(document)) {
             walker.members("", parser);

@@ -21,7 +21,7 @@ public interface Documents {
     void put(int shard, Mapping mapping, String id, @Nullable Document now) throws IOException;
 
     /** Gives a document that exists another {@linkplain Cut skeleton}, for the same text. */
-    void amend(Mapping mapping, String id, long version, long seqNo, byte[] skeleton) throws IOException;
+    void amend(Mapping mapping, String id, long version, long seqNo, Amendment amendment) throws IOException;
 
     /** Removes a shard's documents of one scope: {@link #EVERYTHING}, or the {@link Notes} that expire before a time. */
     void purge(int shard, String scope, long beforeMicros) throws IOException;

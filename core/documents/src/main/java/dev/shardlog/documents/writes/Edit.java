@@ -43,26 +43,43 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
      * The skeleton that a set or an add makes of a document's, if that is all it does. Null if it touches text, changes nothing,
      * needs a new field or fails: then the whole document decides.
      */
-    static byte @Nullable [] ofSkeleton(
+    static @Nullable Amendment ofSkeleton(
             Mapping mapping, LogRecord record, @Nullable Conditions conditions, StoredDocument old) {
         byte[] before = old.skeleton();
         if (!Cut.isObject(before)) {
             return null;
         }
-        Edit edit;
+        Amendment amendment;
         try {
-            edit = Verdicts.ofRecord(() -> patch(mapping, record, conditions, before));
+            amendment = Verdicts.ofRecord(() -> amend(mapping, record, conditions, before));
         } catch (Failure refused) {
             return null;
         }
         // A patch without text can remove a placeholder, but cannot move or add one.
-        return edit.source != null
-                        && edit.missing.isEmpty()
-                        && edit.source.length + old.textBytes() <= Limits.DOCUMENT_BYTES
-                        && !Cut.hasText(mapping, record.write().doc())
-                        && Cut.placeholders(edit.source) == Cut.placeholders(before)
-                ? edit.source
+        return amendment != null
+                        && amendment.skeleton().length + old.textBytes() <= Limits.DOCUMENT_BYTES
+                        && Cut.placeholders(amendment.skeleton()) == Cut.placeholders(before)
+                ? amendment
                 : null;
+    }
+
+    private static @Nullable Amendment amend(
+            Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte[] before) {
+        Amendment flat = FlatPatch.apply(mapping, record, conditions, before);
+        if (flat != null) {
+            return flat;
+        }
+        Edit edit = patch(mapping, record, conditions, before);
+        byte[] after = edit.source;
+        return after == null
+                        || !edit.missing.isEmpty()
+                        || Cut.hasText(mapping, record.write().doc())
+                ? null
+                : new Amendment(after, sink -> LiveValues.compare(mapping, before, after, sink));
+    }
+
+    static boolean isSkipped(@Nullable Conditions conditions, JsonObject present, JsonObject given) {
+        return conditions != null && conditions.has(Conditions.SKIP_NOOP) && present.holds(given);
     }
 
     /** A sum that does not fit would tell the stored number to whoever may write. */
@@ -96,7 +113,7 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
             missing = DocumentWalker.check(mapping, doc, record.rules());
             given = new JsonObject(doc);
         }
-        boolean skipped = conditions != null && conditions.has(Conditions.SKIP_NOOP) && present.holds(given);
-        return new Edit(skipped ? null : present.merge(given), doc, requireNonNull(missing));
+        return new Edit(
+                isSkipped(conditions, present, given) ? null : present.merge(given), doc, requireNonNull(missing));
     }
 }

@@ -238,11 +238,11 @@ public final class Effects {
                     : pastMappings.computeIfAbsent(
                             asOf + "/" + mapping.index(), key -> Mappings.asOf(state, mapping, asOf));
             StoredDocument patched = whole ? null : old;
-            byte[] skeleton = patched == null || turn.has(Conditions.WITH_SOURCE)
+            Amendment amendment = patched == null || turn.has(Conditions.WITH_SOURCE)
                     ? null
                     : Edit.ofSkeleton(usable, turn.record(), conditions, patched);
-            if (skeleton != null) {
-                documents.amend(mapping, write.id(), version, position, skeleton);
+            if (amendment != null) {
+                documents.amend(mapping, write.id(), version, position, amendment);
                 return turn.outcome(Outcome.Kind.UPDATED, version, position, Outcome.NO_DETAIL);
             }
             byte[] source = patched == null ? null : patched.whole().source();

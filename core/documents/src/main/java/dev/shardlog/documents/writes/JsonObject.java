@@ -29,8 +29,12 @@ final class JsonObject {
 
     /** @param bytes one object that a {@link DocumentWalker} has accepted, or that was made here from such objects */
     public JsonObject(byte[] bytes) {
-        this.bytes = bytes;
-        this.members = JsonSpans.of(bytes);
+        this(JsonSpans.of(bytes));
+    }
+
+    JsonObject(Members members) {
+        this.bytes = members.bytes();
+        this.members = members;
     }
 
     /** Throws a {@link JacksonException} or a {@link Failure} unless the bytes are one object. */

@@ -15,6 +15,11 @@ public final class LiveValues {
         void changed(String path, Field field) throws IOException;
     }
 
+    /** The fields of a document whose values differ. */
+    public interface Changes {
+        void tell(Sink sink) throws IOException;
+    }
+
     private final Mapping mapping;
     private final Sink sink;
     private final DocumentWalker walker;

@@ -98,9 +98,9 @@ final class OneShard implements Documents {
     }
 
     @Override
-    public void amend(Mapping mapping, String id, long version, long seqNo, byte[] skeleton) {
+    public void amend(Mapping mapping, String id, long version, long seqNo, Amendment amendment) {
         byte[] text = Cut.of(mapping, find(mapping.index(), id).source()).text();
-        put(0, mapping, id, new Document(id, version, seqNo, Cut.join(skeleton, text)));
+        put(0, mapping, id, new Document(id, version, seqNo, Cut.join(amendment.skeleton(), text)));
         amended++;
     }
 

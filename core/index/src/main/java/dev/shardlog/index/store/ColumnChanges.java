@@ -43,13 +43,18 @@ final class ColumnChanges implements LiveValues.Sink {
         this.hasRoom = hasRoom;
     }
 
+    static LiveValues.Changes between(Mapping mapping, Row before, Row after) {
+        return sink -> LiveValues.compare(mapping, before.skeleton(), after.skeleton(), sink);
+    }
+
     /** What {@link #make} has to do, with the columns for it loaded. Null if they do not all fit. No value changes yet. */
     @Nullable
-    List<Edit> prepare(SegmentColumns segment, int doc, Mapping mapping, Row before, Row after) throws IOException {
+    List<Edit> prepare(SegmentColumns segment, int doc, Mapping mapping, LiveValues.Changes changes)
+            throws IOException {
         found.clear();
         names.enter(mapping.index());
         compared = mapping;
-        LiveValues.compare(mapping, before.skeleton(), after.skeleton(), this);
+        changes.tell(this);
         List<Edit> edits = new ArrayList<>(found.size());
         for (Edit edit : found) {
             if (!segment.isLoaded(edit.field()) && !hasRoom.getAsBoolean()) {

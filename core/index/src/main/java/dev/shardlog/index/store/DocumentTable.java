@@ -3,9 +3,11 @@ package dev.shardlog.index.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.writes.Amendment;
 import dev.shardlog.documents.writes.Cut;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Documents;
+import dev.shardlog.documents.writes.LiveValues;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.StoredDocument;
 import dev.shardlog.index.sources.DocumentKey;
@@ -146,7 +148,7 @@ final class DocumentTable implements Documents {
             learn(mapping, shard);
         }
         if (old != null && row.hasTextOf(old.row)) {
-            amend(old, row, mapping);
+            amend(old, row, mapping, ColumnChanges.between(mapping, old.row, row));
         } else if (old != null && old.pending != null) {
             pending.change(old.pending, row, cut.text());
         } else {
@@ -156,30 +158,26 @@ final class DocumentTable implements Documents {
     }
 
     @Override
-    public void amend(Mapping mapping, String id, long version, long seqNo, byte[] skeleton) throws IOException {
+    public void amend(Mapping mapping, String id, long version, long seqNo, Amendment amendment) throws IOException {
         Found old = requireNonNull(lookUp(mapping.index(), id).found);
         learn(mapping, old.row.shard());
-        amend(old, old.row.amended(version, seqNo, skeleton), mapping);
+        amend(old, old.row.amended(version, seqNo, amendment.skeleton()), mapping, amendment.changes());
     }
 
-    private void amend(Found old, Row row, Mapping mapping) throws IOException {
+    private void amend(Found old, Row row, Mapping mapping, LiveValues.Changes changes) throws IOException {
         Place place = old.place;
         if (place == null) {
             pending.change(requireNonNull(old.pending), row, null);
             return;
         }
-        List<Edit> edits = editsInPlace(place, row, mapping);
+        List<Edit> edits = mapping.index().equals(Notes.INDEX) ? List.of() : shown.prepare(place, mapping, changes);
         if (edits != null) {
             shown.change(place, row, edits);
         } else {
+            // Indexing it again needs no column, so no write has to wait for a merge to free some.
             pending.add(
                     row.key(), row, place.segment().reader.entry(place.doc()).text(old.row), row.seqNo());
         }
-    }
-
-    /** Null if the document has to be indexed again, which needs no column. So no write has to wait for a merge to free some. */
-    private @Nullable List<Edit> editsInPlace(Place place, Row row, @Nullable Mapping mapping) throws IOException {
-        return row.scope().equals(Notes.INDEX) ? List.of() : shown.prepare(place, row, mapping);
     }
 
     private void delete(Found old) throws IOException {
@@ -280,7 +278,10 @@ final class DocumentTable implements Documents {
         if (!offered.row().hasTextOf(wanted) || offered.row().seqNo() > wanted.seqNo()) {
             return null;
         }
-        return offered.row().isSameAs(wanted) ? List.of() : editsInPlace(offered, wanted, mappingOf(wanted.scope()));
+        if (offered.row().isSameAs(wanted) || wanted.scope().equals(Notes.INDEX)) {
+            return List.of();
+        }
+        return shown.prepare(offered, wanted, mappingOf(wanted.scope()));
     }
 
     private void learn(Mapping mapping, int shard) {

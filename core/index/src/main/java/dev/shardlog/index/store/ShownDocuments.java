@@ -1,6 +1,7 @@
 package dev.shardlog.index.store;
 
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.writes.LiveValues;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
@@ -150,12 +151,18 @@ final class ShownDocuments {
      */
     @Nullable
     List<Edit> prepare(Place place, Row row, @Nullable Mapping mapping) throws IOException {
+        return prepare(place, mapping, mapping == null ? sink -> {} : ColumnChanges.between(mapping, place.row(), row));
+    }
+
+    /** The same, for a caller that knows how the rows differ. */
+    @Nullable
+    List<Edit> prepare(Place place, @Nullable Mapping mapping, LiveValues.Changes changes) throws IOException {
         if (changedBytes > mostChangedBytes || !hasRoomInColumns()) {
             return null;
         }
         return mapping == null || place.isSetAside()
                 ? List.of()
-                : columnChanges.prepare(place.segment().stored.columns(), place.doc(), mapping, place.row(), row);
+                : columnChanges.prepare(place.segment().stored.columns(), place.doc(), mapping, changes);
     }
 
     /** Shows the row that these edits were prepared for. */

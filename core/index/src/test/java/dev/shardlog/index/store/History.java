@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.writes.Amendment;
 import dev.shardlog.documents.writes.Cut;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Documents;
@@ -100,7 +101,7 @@ final class History implements Documents {
     }
 
     @Override
-    public void amend(Mapping mapping, String id, long version, long seqNo, byte[] skeleton) {
+    public void amend(Mapping mapping, String id, long version, long seqNo, Amendment amendment) {
         throw new AssertionError("a document that is all text was amended");
     }
 
