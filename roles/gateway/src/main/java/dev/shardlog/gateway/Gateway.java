@@ -285,7 +285,7 @@ public final class Gateway implements HttpServer.Handler {
     /** Indexes, mappings, aliases and tokens. A document's outcome waits at its indexer, where that cannot fail the write. */
     private static boolean changesNames(RouteTable.Match match) {
         return (match.permission() == WRITE || match.permission() == OPERATE)
-                && Stream.of("/_append", "/_bulk", "/_doc", "/_create", "/_update", "/_log/", "/_cluster/")
+                && Stream.of("/_append", "/_bulk", "/_doc", "/_create", "/_update", "_by_query", "/_reindex", "/_log/", "/_cluster/")
                         .noneMatch(match.route()::contains);
     }
 

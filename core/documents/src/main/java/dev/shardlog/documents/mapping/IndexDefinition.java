@@ -66,7 +66,11 @@ public final class IndexDefinition {
                 json.get("copies").booleanValue());
     }
 
-    byte[] encode() {
+    IndexDefinition opened() {
+return new IndexDefinition(settings, options.deepCopy().without("dynamic"), false, copies);
+}
+
+byte[] encode() {
         return stored;
     }
 

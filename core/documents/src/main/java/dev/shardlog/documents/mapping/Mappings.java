@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * indexes/SCOPE         an {@link IndexHeader}; rewritten with each change, so its version guards the whole mapping
  * fields/SCOPE/         an {@link IndexDefinition}, unless that is empty
+ * fields/SCOPE/..       empty; there once the top of the mapping has begun to ignore values {@linkplain FieldOptions#late late}
  * fields/SCOPE/PATH     a {@link StoredField}, written once
  * fields/SCOPE/PATH.    empty; there once a dynamic number has had a value that is no long
  * fields-turn           empty; rewritten with each new field of any index
@@ -28,6 +29,7 @@ public final class Mappings {
     public static final String INDEXES = "indexes/";
     static final String TURN = "fields-turn";
     static final String WIDENED = ".";
+static final String IGNORING = "..";
 
     private final Map<String, Mapping> decoded = new ConcurrentHashMap<>();
     private final Map<String, Integer> dropped = new ConcurrentHashMap<>();
@@ -49,7 +51,7 @@ public final class Mappings {
         String prefix = fieldPrefix(index);
         long knownVersion = known == null ? 0 : known.version();
         storedFields(state, index).forEach((key, stored) -> {
-            if (stored.version() <= knownVersion || key.equals(prefix)) {
+            if (stored.version() <= knownVersion || key.equals(prefix) || key.equals(prefix + IGNORING)) {
                 return;
             }
             if (key.endsWith(WIDENED)) {
@@ -73,14 +75,15 @@ public final class Mappings {
         return header != null && IndexHeader.createdAt(header) <= version;
     }
 
-    /** A mapping of this state, without the fields that came after an earlier version. */
+    /** A mapping of this state, without the fields that came after an earlier version, and as open as it was then. */
     public static Mapping asOf(ClusterState state, Mapping mapping, long version) {
         if (mapping.version() <= version) {
             return mapping;
         }
         Map<String, Field> fields = new HashMap<>(mapping.fields());
         fields.keySet().removeIf(path -> state.versionOf(fieldPrefix(mapping.index()) + path) > version);
-        return new Mapping(mapping.index(), mapping.version(), fields, mapping.definition());
+        boolean wasOpen = state.versionOf(fieldPrefix(mapping.index()) + IGNORING) > version;
+return new Mapping(mapping.index(), mapping.version(), fields, wasOpen ? mapping.definition().opened() : mapping.definition());
     }
 
     /** When a {@linkplain Mapping#searchable searchable} path got its present type, if it has one. */

@@ -1,5 +1,7 @@
 package dev.shardlog.documents.writes;
 
+import dev.shardlog.documents.mapping.Growth;
+import dev.shardlog.documents.mapping.Shortages;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -119,6 +121,17 @@ class DeclarationsTest {
     }
 
     @Test
+void aWriteThatFoundNoRoomForItsFieldStaysRejectedOnceSuchFieldsAreIgnored() throws IOException {
+declare(shard, new Declaration(Map.of()));
+Growth shortage = new Growth(shard.state);
+shortage.refuse(Shortages.Kind.FIELDS, 0, 0, 1);
+shard.state = shard.state.apply(shortage.command());
+declare(shard, Declaration.ofMappings(shard.mapping(), json("{'dynamic':false}")));
+assertThat(put("{'a':1}").reason()).isEqualTo(Shortages.Kind.FIELDS.reason());
+assertThat(put("{'a':1}").isRefusal()).isFalse();
+}
+
+@Test
     void anObjectThatIsNotEnabledTakesMoreNamesThanAnIndexHasFields() throws IOException {
         declare(shard, Declaration.ofNewIndex(json("{'mappings':{'properties':{'raw':{'enabled':false}}}}")));
         assertThat(put(IntStream.range(0, 20_000)

@@ -1,5 +1,6 @@
 package dev.shardlog.index.analysis;
 
+import org.apache.lucene.util.Accountable;
 import dev.shardlog.documents.mapping.Analyses;
 import java.io.IOException;
 import java.io.Reader;
@@ -14,7 +15,7 @@ import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 
 /** Character filters, a tokenizer and token filters, with a bound on what each passes on. */
-final class ChainAnalyzer extends Analyzer {
+final class ChainAnalyzer extends Analyzer implements Accountable {
     private record Step<T>(UnaryOperator<T> wrap, boolean normalizes) {}
 
     private final List<Step<Reader>> charFilters;
@@ -71,7 +72,13 @@ final class ChainAnalyzer extends Analyzer {
         return flat;
     }
 
-    private static <T> T through(List<Step<T>> steps, T input, boolean onlyNormalizing) {
+    /** Only what is out of proportion to its recipe. */
+@Override
+public long ramBytesUsed() {
+return filters.stream().mapToLong(step -> step.wrap() instanceof Accountable sized ? sized.ramBytesUsed() : 0).sum();
+}
+
+private static <T> T through(List<Step<T>> steps, T input, boolean onlyNormalizing) {
         T output = input;
         for (Step<T> step : steps) {
             output = step.normalizes() || !onlyNormalizing ? step.wrap().apply(output) : output;

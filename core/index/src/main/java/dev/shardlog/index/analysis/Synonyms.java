@@ -1,5 +1,6 @@
 package dev.shardlog.index.analysis;
 
+import org.apache.lucene.util.Accountable;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.runtime.Failure;
@@ -31,7 +32,19 @@ final class Synonyms extends SolrSynonymParser {
         this.lenient = part.flag("lenient", false);
     }
 
-    @SuppressWarnings("deprecation") // Only the filter that makes no graph can index several words for one.
+    private record Filter(SynonymMap map, boolean graph) implements UnaryOperator<TokenStream>, Accountable {
+@Override
+@SuppressWarnings("deprecation") // Only the filter that makes no graph can index several words for one.
+public TokenStream apply(TokenStream in) {
+return graph ? new SynonymGraphFilter(in, map, false) : new org.apache.lucene.analysis.synonym.SynonymFilter(in, map, false);
+}
+
+@Override
+public long ramBytesUsed() {
+return map.fst.ramBytesUsed() + map.words.ramBytesUsed();
+}
+}
+
     static UnaryOperator<TokenStream> of(Part part, Analyzer rules) throws IOException {
         part.only("format", "solr");
         part.only("synonym_analyzer", "");
@@ -43,12 +56,7 @@ final class Synonyms extends SolrSynonymParser {
                     + requireNonNullElse(malformed.getCause(), malformed).getMessage());
         }
         SynonymMap map = parser.build();
-        if (map.fst == null) {
-            return in -> in;
-        }
-        return part.type().equals("synonym")
-                ? in -> new org.apache.lucene.analysis.synonym.SynonymFilter(in, map, false)
-                : in -> new SynonymGraphFilter(in, map, false);
+        return map.fst == null ? in -> in : new Filter(map, part.type().equals("synonym_graph"));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.shardlog.index.store;
 
+import org.apache.lucene.util.Accountable;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.index.analysis.Recipes;
 import java.io.IOException;
@@ -21,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** Lucene's side of {@link Analysis}. An analyser keeps nothing between texts but its threads' buffers. */
 public final class Analyzers {
     private static final int MOST_KEPT = 1024;
-    private static final int MOST_KEPT_CHARS = 16 << 20;
+    private static final int MOST_KEPT_BYTES = 64 << 20;
+private static final long BYTES_PER_CHAR = 6;
     private static final Map<Analysis, Analyzer> BUILT = new ConcurrentHashMap<>();
-    private static final AtomicLong KEPT_CHARS = new AtomicLong();
+    private static final AtomicLong KEPT_BYTES = new AtomicLong();
 
     private static final Analyzer STANDARD = new Analyzer() {
         @Override
@@ -51,8 +53,8 @@ public final class Analyzers {
         if (analysis.equals(Analysis.STANDARD)) {
             return STANDARD;
         }
-        if (BUILT.size() > MOST_KEPT || KEPT_CHARS.get() > MOST_KEPT_CHARS) {
-            KEPT_CHARS.set(0);
+        if (BUILT.size() > MOST_KEPT || KEPT_BYTES.get() > MOST_KEPT_BYTES) {
+            KEPT_BYTES.set(0);
             BUILT.clear();
         }
         Analyzer known = BUILT.get(analysis);
@@ -60,7 +62,7 @@ public final class Analyzers {
                 ? known
                 : BUILT.computeIfAbsent(analysis, first -> {
                     Analyzer built = Recipes.build(first);
-                    KEPT_CHARS.addAndGet(first.recipe().length());
+                    KEPT_BYTES.addAndGet(BYTES_PER_CHAR * first.recipe().length() + (built instanceof Accountable sized ? sized.ramBytesUsed() : 0));
                     return built;
                 });
     }

@@ -221,9 +221,9 @@ public final class IndexClient {
     /** {@code PUT /INDEX/_settings}. It changes all the indexes or none. */
     public CompletableFuture<JsonReply> configure(String expression, byte[] request) {
         return find(expression)
-                .thenCompose(found -> declare(
+                .thenApply(found -> Json.read(request)).thenCompose(json -> declare(
                         state -> access.mappings.requireAll(state, Names.indexes(state, expression)),
-                        mapping -> Declaration.ofSettings(mapping, Json.read(request))));
+                        mapping -> Declaration.ofSettings(mapping, json)));
     }
 
     private <T> CompletableFuture<T> read(String expression, BiFunction<ClusterState, List<Mapping>, T> answer) {
