@@ -21,6 +21,7 @@ import dev.shardlog.gateway.calls.Surveyor;
 import dev.shardlog.gateway.documents.ActionEndpoints;
 import dev.shardlog.gateway.documents.GetEndpoints;
 import dev.shardlog.gateway.documents.IndexEndpoints;
+import dev.shardlog.gateway.documents.IndexSelection;
 import dev.shardlog.gateway.documents.ReplicaEndpoints;
 import dev.shardlog.gateway.documents.SearchEndpoints;
 import dev.shardlog.gateway.documents.StatsEndpoints;
@@ -210,8 +211,8 @@ public final class Gateway implements HttpServer.Handler {
         routes.add(WRITE, "POST /_log/producers", writes::newProducer);
         routes.addWithBody(WRITE, "POST /{index}/_append", writes::append);
 
-        routes.add(READ, "GET,POST /_refresh", replicas::refresh);
-        routes.add(READ, "GET,POST /{index}/_refresh", replicas::refresh);
+        routes.add(READ, "GET,POST /_refresh", replicas::refresh, IndexSelection.inertAnd());
+        routes.add(READ, "GET,POST /{index}/_refresh", replicas::refresh, IndexSelection.inertAnd());
         new CreationCheck(search.documents()).start();
         IndexClient indexes = new IndexClient(search.documents(), new DropLog(cluster));
         IndexEndpoints.addTo(routes, operators, indexes);
@@ -285,7 +286,16 @@ public final class Gateway implements HttpServer.Handler {
     /** Indexes, mappings, aliases and tokens. A document's outcome waits at its indexer, where that cannot fail the write. */
     private static boolean changesNames(RouteTable.Match match) {
         return (match.permission() == WRITE || match.permission() == OPERATE)
-                && Stream.of("/_append", "/_bulk", "/_doc", "/_create", "/_update", "_by_query", "/_reindex", "/_log/", "/_cluster/")
+                && Stream.of(
+                                "/_append",
+                                "/_bulk",
+                                "/_doc",
+                                "/_create",
+                                "/_update",
+                                "_by_query",
+                                "/_reindex",
+                                "/_log/",
+                                "/_cluster/")
                         .noneMatch(match.route()::contains);
     }
 

@@ -78,9 +78,9 @@ public final class Growth {
             IndexDefinition definition = declared.definition();
             if (!definition.isSameAs(mapping.definition())) {
                 if (definition.root().late() && !mapping.definition().root().late()) {
-write(Mappings.fieldPrefix(mapping.index()) + Mappings.IGNORING, new byte[0]);
-}
-long weight = definition.weight() - mapping.definition().weight();
+                    write(Mappings.fieldPrefix(mapping.index()) + Mappings.IGNORING, new byte[0]);
+                }
+                long weight = definition.weight() - mapping.definition().weight();
                 header = new IndexHeader(header.createdAt(), header.weight() + weight);
                 newWeight += weight;
                 mapping = new Mapping(mapping.index(), mapping.version(), mapping.fields(), definition);

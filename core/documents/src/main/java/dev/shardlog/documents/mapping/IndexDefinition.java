@@ -67,10 +67,10 @@ public final class IndexDefinition {
     }
 
     IndexDefinition opened() {
-return new IndexDefinition(settings, options.deepCopy().without("dynamic"), false, copies);
-}
+        return new IndexDefinition(settings, options.deepCopy().without("dynamic"), false, copies);
+    }
 
-byte[] encode() {
+    byte[] encode() {
         return stored;
     }
 

@@ -29,7 +29,7 @@ public final class Mappings {
     public static final String INDEXES = "indexes/";
     static final String TURN = "fields-turn";
     static final String WIDENED = ".";
-static final String IGNORING = "..";
+    static final String IGNORING = "..";
 
     private final Map<String, Mapping> decoded = new ConcurrentHashMap<>();
     private final Map<String, Integer> dropped = new ConcurrentHashMap<>();
@@ -83,7 +83,11 @@ static final String IGNORING = "..";
         Map<String, Field> fields = new HashMap<>(mapping.fields());
         fields.keySet().removeIf(path -> state.versionOf(fieldPrefix(mapping.index()) + path) > version);
         boolean wasOpen = state.versionOf(fieldPrefix(mapping.index()) + IGNORING) > version;
-return new Mapping(mapping.index(), mapping.version(), fields, wasOpen ? mapping.definition().opened() : mapping.definition());
+        return new Mapping(
+                mapping.index(),
+                mapping.version(),
+                fields,
+                wasOpen ? mapping.definition().opened() : mapping.definition());
     }
 
     /** When a {@linkplain Mapping#searchable searchable} path got its present type, if it has one. */

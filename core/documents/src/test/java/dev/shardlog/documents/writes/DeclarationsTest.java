@@ -1,7 +1,5 @@
 package dev.shardlog.documents.writes;
 
-import dev.shardlog.documents.mapping.Growth;
-import dev.shardlog.documents.mapping.Shortages;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,7 +9,9 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Growth;
 import dev.shardlog.documents.mapping.IndexTemplates;
+import dev.shardlog.documents.mapping.Shortages;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
@@ -121,17 +121,17 @@ class DeclarationsTest {
     }
 
     @Test
-void aWriteThatFoundNoRoomForItsFieldStaysRejectedOnceSuchFieldsAreIgnored() throws IOException {
-declare(shard, new Declaration(Map.of()));
-Growth shortage = new Growth(shard.state);
-shortage.refuse(Shortages.Kind.FIELDS, 0, 0, 1);
-shard.state = shard.state.apply(shortage.command());
-declare(shard, Declaration.ofMappings(shard.mapping(), json("{'dynamic':false}")));
-assertThat(put("{'a':1}").reason()).isEqualTo(Shortages.Kind.FIELDS.reason());
-assertThat(put("{'a':1}").isRefusal()).isFalse();
-}
+    void aWriteThatFoundNoRoomForItsFieldStaysRejectedOnceSuchFieldsAreIgnored() throws IOException {
+        declare(shard, new Declaration(Map.of()));
+        Growth shortage = new Growth(shard.state);
+        shortage.refuse(Shortages.Kind.FIELDS, 0, 0, 1);
+        shard.state = shard.state.apply(shortage.command());
+        declare(shard, Declaration.ofMappings(shard.mapping(), json("{'dynamic':false}")));
+        assertThat(put("{'a':1}").reason()).isEqualTo(Shortages.Kind.FIELDS.reason());
+        assertThat(put("{'a':1}").isRefusal()).isFalse();
+    }
 
-@Test
+    @Test
     void anObjectThatIsNotEnabledTakesMoreNamesThanAnIndexHasFields() throws IOException {
         declare(shard, Declaration.ofNewIndex(json("{'mappings':{'properties':{'raw':{'enabled':false}}}}")));
         assertThat(put(IntStream.range(0, 20_000)

@@ -1,6 +1,5 @@
 package dev.shardlog.index.analysis;
 
-import org.apache.lucene.util.Accountable;
 import dev.shardlog.documents.mapping.Analyses;
 import java.io.IOException;
 import java.io.Reader;
@@ -13,6 +12,7 @@ import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.apache.lucene.util.Accountable;
 
 /** Character filters, a tokenizer and token filters, with a bound on what each passes on. */
 final class ChainAnalyzer extends Analyzer implements Accountable {
@@ -73,12 +73,14 @@ final class ChainAnalyzer extends Analyzer implements Accountable {
     }
 
     /** Only what is out of proportion to its recipe. */
-@Override
-public long ramBytesUsed() {
-return filters.stream().mapToLong(step -> step.wrap() instanceof Accountable sized ? sized.ramBytesUsed() : 0).sum();
-}
+    @Override
+    public long ramBytesUsed() {
+        return filters.stream()
+                .mapToLong(step -> step.wrap() instanceof Accountable sized ? sized.ramBytesUsed() : 0)
+                .sum();
+    }
 
-private static <T> T through(List<Step<T>> steps, T input, boolean onlyNormalizing) {
+    private static <T> T through(List<Step<T>> steps, T input, boolean onlyNormalizing) {
         T output = input;
         for (Step<T> step : steps) {
             output = step.normalizes() || !onlyNormalizing ? step.wrap().apply(output) : output;

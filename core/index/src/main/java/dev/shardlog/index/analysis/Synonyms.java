@@ -1,6 +1,5 @@
 package dev.shardlog.index.analysis;
 
-import org.apache.lucene.util.Accountable;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.runtime.Failure;
@@ -15,6 +14,7 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
+import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.CharsRef;
 import org.apache.lucene.util.CharsRefBuilder;
 
@@ -33,17 +33,19 @@ final class Synonyms extends SolrSynonymParser {
     }
 
     private record Filter(SynonymMap map, boolean graph) implements UnaryOperator<TokenStream>, Accountable {
-@Override
-@SuppressWarnings("deprecation") // Only the filter that makes no graph can index several words for one.
-public TokenStream apply(TokenStream in) {
-return graph ? new SynonymGraphFilter(in, map, false) : new org.apache.lucene.analysis.synonym.SynonymFilter(in, map, false);
-}
+        @Override
+        @SuppressWarnings("deprecation") // Only the filter that makes no graph can index several words for one.
+        public TokenStream apply(TokenStream in) {
+            return graph
+                    ? new SynonymGraphFilter(in, map, false)
+                    : new org.apache.lucene.analysis.synonym.SynonymFilter(in, map, false);
+        }
 
-@Override
-public long ramBytesUsed() {
-return map.fst.ramBytesUsed() + map.words.ramBytesUsed();
-}
-}
+        @Override
+        public long ramBytesUsed() {
+            return map.fst.ramBytesUsed() + map.words.ramBytesUsed();
+        }
+    }
 
     static UnaryOperator<TokenStream> of(Part part, Analyzer rules) throws IOException {
         part.only("format", "solr");

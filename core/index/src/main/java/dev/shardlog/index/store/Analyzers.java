@@ -1,6 +1,5 @@
 package dev.shardlog.index.store;
 
-import org.apache.lucene.util.Accountable;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.index.analysis.Recipes;
 import java.io.IOException;
@@ -17,13 +16,14 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
+import org.apache.lucene.util.Accountable;
 import org.jspecify.annotations.Nullable;
 
 /** Lucene's side of {@link Analysis}. An analyser keeps nothing between texts but its threads' buffers. */
 public final class Analyzers {
     private static final int MOST_KEPT = 1024;
     private static final int MOST_KEPT_BYTES = 64 << 20;
-private static final long BYTES_PER_CHAR = 6;
+    private static final long BYTES_PER_CHAR = 6;
     private static final Map<Analysis, Analyzer> BUILT = new ConcurrentHashMap<>();
     private static final AtomicLong KEPT_BYTES = new AtomicLong();
 
@@ -62,7 +62,8 @@ private static final long BYTES_PER_CHAR = 6;
                 ? known
                 : BUILT.computeIfAbsent(analysis, first -> {
                     Analyzer built = Recipes.build(first);
-                    KEPT_BYTES.addAndGet(BYTES_PER_CHAR * first.recipe().length() + (built instanceof Accountable sized ? sized.ramBytesUsed() : 0));
+                    KEPT_BYTES.addAndGet(BYTES_PER_CHAR * first.recipe().length()
+                            + (built instanceof Accountable sized ? sized.ramBytesUsed() : 0));
                     return built;
                 });
     }

@@ -155,7 +155,7 @@ public final class IndexClient {
 
     /** The indexes that an expression stands for, and the state that has them. */
     public CompletableFuture<Map.Entry<ClusterState, List<Mapping>>> find(String expression) {
-        return read(expression, Map::entry);
+        return expression.isEmpty() ? access.read(state -> Map.entry(state, List.of())) : read(expression, Map::entry);
     }
 
     /** An expression without the names that stand for nothing. It may be empty. */
@@ -221,7 +221,8 @@ public final class IndexClient {
     /** {@code PUT /INDEX/_settings}. It changes all the indexes or none. */
     public CompletableFuture<JsonReply> configure(String expression, byte[] request) {
         return find(expression)
-                .thenApply(found -> Json.read(request)).thenCompose(json -> declare(
+                .thenApply(found -> Json.read(request))
+                .thenCompose(json -> declare(
                         state -> access.mappings.requireAll(state, Names.indexes(state, expression)),
                         mapping -> Declaration.ofSettings(mapping, json)));
     }

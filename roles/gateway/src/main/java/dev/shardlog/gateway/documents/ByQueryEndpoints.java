@@ -129,6 +129,9 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
             Map<String, String> values = new TreeMap<>(call.query());
             values.keySet().retainAll(SearchParameters.FOR_COUNT);
             values.put("scroll", KEEP_ALIVE);
+            if (Names.parts(request.indexes()).stream().noneMatch(name -> name.contains("*"))) {
+                values.remove("expand_wildcards");
+            }
             return search.scrolling()
                     .start(
                             request.indexes(),

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.documents;
 
+import static dev.shardlog.gateway.documents.IndexSelection.inertAnd;
 import static dev.shardlog.gateway.http.Permission.OPERATE;
 import static dev.shardlog.gateway.http.Permission.READ;
 import static dev.shardlog.gateway.http.Permission.READ_OR_WRITE;
@@ -22,31 +23,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Indexes, mappings and aliases. The index client reads the bodies and words the answers. */
 public final class IndexEndpoints {
-    /** No index is closed, hidden or throttled, every answer is current, and a change has a deadline of its own. */
-    private static final String[] INERT = {
-        "timeout",
-        "master_timeout",
-        "cluster_manager_timeout",
-        "wait_for_active_shards",
-        "local",
-        "ignore_throttled",
-        "expand_wildcards=open",
-        "expand_wildcards=all",
-        "expand_wildcards=open,closed",
-        "include_defaults=false",
-        "ignore_unavailable=false",
-        "allow_no_indices=true"
-    };
 
     private IndexEndpoints() {}
-
-    private static String[] inertAnd(String... more) {
-        return Stream.concat(Stream.of(more), Stream.of(INERT)).toArray(String[]::new);
-    }
 
     /** Adds a route that answers with a member for each index of the path's expression. */
     private static void addListing(
@@ -57,9 +38,7 @@ public final class IndexEndpoints {
         routes.add(
                 READ,
                 "GET " + path,
-                call -> Replies.of((call.flag("ignore_unavailable", false)
-                                ? indexes.withoutMissing(call.indexes())
-                                : completedFuture(call.indexes()))
+                call -> Replies.of(IndexSelection.of(call, indexes)
                         .thenCompose(names -> names.isEmpty()
                                 ? completedFuture(JsonReply.of(200, Json.object()))
                                 : list.apply(call, names))
@@ -109,7 +88,7 @@ public final class IndexEndpoints {
                         READ,
                         "GET " + path + name,
                         call -> Replies.of(indexes.templates(kind).list(call.optional("name"))),
-                        INERT);
+                        inertAnd());
             }
             routes.addWithBody(
                     OPERATE,
@@ -126,7 +105,7 @@ public final class IndexEndpoints {
                     operators.order(
                             OrderSubjects::template,
                             call -> Replies.of(by.apply(call).templates(kind).remove(call.variable("name")))),
-                    INERT);
+                    inertAnd());
         }
     }
 
@@ -140,7 +119,7 @@ public final class IndexEndpoints {
                 operators.addition(
                         OrderSubjects::indexes,
                         call -> Replies.of(by.apply(call).create(call.variable("index"), call.body()))),
-                INERT);
+                inertAnd());
         addListing(
                 routes, indexes, "/{index}", (call, list) -> indexes.describe(list, call.flag("flat_settings", false)));
         routes.add(
@@ -168,7 +147,7 @@ public final class IndexEndpoints {
                 operators.order(
                         OrderSubjects::aliases,
                         call -> Replies.of(by.apply(call).changeAliases(call.body()))),
-                INERT);
+                inertAnd());
         for (String path : List.of("/{index}/_alias/{name}", "/{index}/_aliases/{name}")) {
             routes.addWithBody(
                     OPERATE,
@@ -177,14 +156,14 @@ public final class IndexEndpoints {
                             OrderSubjects::aliases,
                             call -> Replies.of(
                                     by.apply(call).addAlias(call.indexes(), call.variable("name"), call.body()))),
-                    INERT);
+                    inertAnd());
             routes.add(
                     OPERATE,
                     "DELETE " + path,
                     operators.order(
                             OrderSubjects::aliases,
                             call -> Replies.of(by.apply(call).removeAliases(call.indexes(), call.variable("name")))),
-                    INERT);
+                    inertAnd());
         }
         for (String path : List.of("/_mapping", "/{index}/_mapping")) {
             addListing(routes, indexes, path, (call, list) -> indexes.mapping(list));
@@ -195,7 +174,7 @@ public final class IndexEndpoints {
                     READ,
                     "GET " + path,
                     call -> Replies.of(indexes.aliases(call.indexes(), call.optional("name"))),
-                    INERT);
+                    inertAnd());
         }
     }
 }

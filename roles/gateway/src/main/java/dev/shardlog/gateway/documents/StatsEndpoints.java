@@ -90,21 +90,13 @@ public final class StatsEndpoints {
                         MONITOR,
                         "GET " + index + "/_stats" + metrics,
                         admission.guarding(call -> count(call).thenApply(StatsEndpoints::stats)),
-                        "level=indices");
+                        IndexSelection.inertAnd("level=indices", "ignore_unavailable"));
             }
             routes.add(
                     MONITOR,
                     "GET /_cat/indices" + index,
                     admission.guarding(call -> count(call).thenApply(census -> table(call, census))),
-                    "format=json",
-                    "format=text",
-                    "h",
-                    "v",
-                    "s=index",
-                    "bytes",
-                    "local",
-                    "expand_wildcards=all",
-                    "expand_wildcards=open");
+                    IndexSelection.inertAnd("format=json", "format=text", "h", "v", "s=index", "bytes"));
         }
     }
 
@@ -112,7 +104,7 @@ public final class StatsEndpoints {
     private CompletableFuture<Census> count(ApiCall call) {
         SearchParameters parameters = new SearchParameters(
                 Map.of("ignore_unavailable", "true"), call.caller().name());
-        return indexes.find(call.indexes()).thenCompose(found -> {
+        return IndexSelection.of(call, indexes).thenCompose(indexes::find).thenCompose(found -> {
             List<Counted> counted = new ArrayList<>();
             CompletableFuture<?> last = Done.now();
             for (Mapping mapping : found.getValue()) {
