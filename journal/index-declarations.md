@@ -18,7 +18,8 @@ With `"dynamic": false`, one replica ignores `{"n": "many"}`. If `n` is then dec
 A first guess was that closing an open index is always safe, since a write with an unmapped field waits. It is not: some such writes are rejected at once,
 such as `{"x": [1, {}]}`, and a later `"dynamic": false` would accept them. So whatever starts to ignore values after its index was created is marked *late*, and
 a document that it touches must also pass as if nothing were mapped. Templates only rewrite what is proposed, and never whether a walk throws.
-`DeclarationsTest` replays 3,000 random histories of writes and declarations.
+`DeclarationsTest` replays 3,000 random histories of writes and declarations. It missed one case, which reading the code found: a write that was rejected
+because the cluster had no room for its field was accepted by a replay under a later `"dynamic": false`. The metadata now records when that began.
 
 ## Analysers
 
