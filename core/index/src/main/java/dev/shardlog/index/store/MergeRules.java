@@ -7,9 +7,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Chooses merges. Segments of like size are merged five or more at a time, so a document is written again about four times on
- * its way to a segment of millions: every search pays for each segment, and a merge mostly copies.
- * Dead documents are left until they are a third of all. A merge writes at most a
+ * Chooses merges. Segments of like size are merged eight or more at a time, so a document is written again about three times
+ * on its way to a segment of millions. Dead documents are left until they are a third of all. A merge writes at most a
  * quarter of what is live, since its inputs stay on the disk until it is installed.
  */
 final class MergeRules {
@@ -20,7 +19,7 @@ final class MergeRules {
     private static final double LEAST_CHANGED = 0.25;
 
     private static final long MOST_BYTES = 5L << 30;
-    private static final int LEAST_SEGMENTS = 5;
+    private static final int LEAST_SEGMENTS = 8;
     private static final int MOST_SEGMENTS = 30;
 
     /** Segments up to here count as equal: copying one costs less than having it. */
@@ -49,18 +48,13 @@ final class MergeRules {
         this.slackBytes = slackBytes;
     }
 
-    /**
-     * Segments of like size. Empty if none are due that would write at most so many bytes. One that would fill half of a merge
-     * is written again only for its dead documents.
-     */
+    /** Segments of like size. Empty if none are due that would write at most so many bytes. */
     List<TableSegment> choose(List<TableSegment> all, long mostBytes) {
-        long room = roomAmong(all);
         List<TableSegment> chosen = ofLikeSize(
                 mergeable(all)
-                        .filter(segment -> segment.liveBytes() <= room / 2)
                         .sorted(Comparator.comparingLong(TableSegment::liveBytes))
                         .toList(),
-                room);
+                roomAmong(all));
         return bytesOf(chosen) <= mostBytes ? chosen : List.of();
     }
 

@@ -18,7 +18,7 @@ import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 
 class MergeRulesTest {
-    private static final int SEGMENTS = 5;
+    private static final int SEGMENTS = 8;
 
     @Test
     void narrowSegmentsAreMergedManyAtATime() throws IOException {
