@@ -87,6 +87,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Scrolls](scrolls.md) | A snapshot under a live feed, and where its cursor lives |
 | [Overload of searches](search-overload.md) | Gateways refuse early, and tokens share the lanes |
 | [Inverting a batch](batch-inversion.md) | A counting sort builds each refresh's segment, in place of Lucene's inverter |
+| [The format of segments](segment-format.md) | Postings of its own and a radix sort halve inverting, and cut merging to a third |
 | [Checked reads](checked-reads.md) | Checksums in memory guard every byte that Lucene reads |
 | [Where a read's time goes](read-latency.md) | Reads go out while their freshness is confirmed, and idle lanes share large searches |
 | [Scoring](index-wide-statistics.md) | A first round sums the statistics of the whole index's live documents |
