@@ -42,4 +42,33 @@ class SegmentCacheTest {
             assertThat(cache.bytes()).isGreaterThan(ENTRY_BYTES);
         }
     }
+
+    @Test
+    void aNewSegmentNeverGetsWhatAClosedOneLoadedEvenLate() throws IOException {
+        try (OneSegment lasting = new OneSegment(1);
+                View view = lasting.columns.acquire()) {
+            SearchedSegment first = new SearchedSegment(view.leaves().getFirst(), 0, cache);
+            assertThat(valueOf(first, "first")).isEqualTo("first");
+
+            SearchedSegment closed;
+            try (OneSegment brief = new OneSegment(1);
+                    View its = brief.columns.acquire()) {
+                closed = new SearchedSegment(its.leaves().getFirst(), 1, cache);
+                assertThat(valueOf(closed, "closed")).isEqualTo("closed");
+            }
+            assertThat(valueOf(closed, "late")).isEqualTo("late");
+
+            try (OneSegment next = new OneSegment(1);
+                    View its = next.columns.acquire()) {
+                assertThat(valueOf(new SearchedSegment(its.leaves().getFirst(), 1, cache), "next"))
+                        .isEqualTo("next");
+            }
+            assertThat(valueOf(first, "again")).isEqualTo("first");
+        }
+        assertThat(cache.bytes()).isZero();
+    }
+
+    private static String valueOf(SearchedSegment segment, String ifMissed) throws IOException {
+        return segment.cached("key", () -> ifMissed, any -> 0);
+    }
 }
