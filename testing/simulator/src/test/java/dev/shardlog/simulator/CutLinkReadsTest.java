@@ -1,5 +1,7 @@
 package dev.shardlog.simulator;
 
+import org.junit.jupiter.api.Test;
+import dev.shardlog.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
@@ -10,11 +12,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Three zones, of which the first two have an indexer each. */
 @Tag("slow")
 class CutLinkReadsTest {
     private static final int DOCUMENTS = 12;
 
+    /** There are three zones, of which the first two have an indexer each. */
     @ParameterizedTest(name = "on {0}, from {1} to {2}, whole zones: {3}, both ways: {4}")
     @CsvSource({
         "brokers, indexer-1, writer-2, true, true",
@@ -54,5 +56,21 @@ class CutLinkReadsTest {
             assertThat(http.isIdle()).as("round %d: %s", round, http).isTrue();
             assertThat(answers).allMatch(Http.Answer::isOk);
         }
+    }
+
+    @Test
+    @KnownBug(id = "hang-41", failsWith = "a search goes round the link")
+    void aGatewayThatReachesNoReplicaOfAPartitionSearchesThroughAnotherNode() {
+        Scene scene = new Scene(1, new SimCluster.Shape(2, 1, 1, 2, 3, 1, 1, Duration.ofHours(1)), SimCluster.BROKERS);
+        Http http = new Http(scene.cluster, "shop");
+        http.await("PUT /shop/_doc/0?refresh=true", "{}");
+        NetworkPartition.of(List.of("writer-1"), List.of("indexer-1"), true).impose(scene.cluster);
+        scene.runMillis(2000);
+
+        List<Http.Answer> answers = new ArrayList<>();
+        http.sendTo("writer-1", "GET /shop/_count", "", null, answers::add);
+        scene.runMillis(3000);
+
+        assertThat(answers).as("a search goes round the link").anyMatch(Http.Answer::isOk);
     }
 }
