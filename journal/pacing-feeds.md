@@ -17,3 +17,16 @@
   A backlog of 3 s of work now starts the limit after 0.25 s.
 - **That a window in seconds finds the best rate.** It settles where the stage's latency equals the window. On a machine with six runnable threads for each core, a segment took about a second however small it was,
   and three feeds sank from 3,700 to 500 writes a second. So indexing limits nothing while under 4 MiB of text waits.
+
+## What is measured
+
+One run, on 16 cores that other work kept at a load of about 80, so its times are upper bounds. For 60 s three feeds rewrote 300-word documents as fast as they were answered, on 16 shards and two indexers.
+
+| | Result |
+|---|---|
+| Feeds | 600 to 4,200 writes a second, and no request was refused |
+| Gets and single updates | None failed. After the first 5 s the slowest took 0.33 and 0.37 s |
+| `lag_millis` | Mostly 2 to 4.5 s, and once 9.5 s. 35 of 352 searches with `max_staleness=6s` got 503 |
+| After the feeds | The lag was gone within 6 s, and the limit within 11 s |
+
+The share of the best rate that feeds get has not been measured on real processes. Against model replicas, in `ShardPaceTest`, it is over 95%.

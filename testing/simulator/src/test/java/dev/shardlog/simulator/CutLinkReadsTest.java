@@ -1,14 +1,14 @@
 package dev.shardlog.simulator;
 
-import org.junit.jupiter.api.Test;
-import dev.shardlog.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
