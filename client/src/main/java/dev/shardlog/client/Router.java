@@ -284,13 +284,14 @@ public final class Router {
                 .thenApply(Appended::all);
     }
 
-    /** Completes once each shard's owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
-    public CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs) {
-        WriterPoll.Question<Integer> question =
-                (writer, shards) -> detours.call(writer, hold, loop.timings().writerLookup())
-                        .thenApply(heard -> heard.epochs().entrySet().stream()
-                                .filter(owned -> owned.getValue() >= epochs[owned.getKey()])
-                                .collect(toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    /** Gives each shard's next position, once its owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
+    public CompletableFuture<Map<Integer, Long>> hold(HoldNames hold, int[] epochs, long deadlineNs) {
+        WriterPoll.Question<Long> question = (writer, shards) -> detours.call(
+                        writer, hold, loop.timings().writerLookup())
+                .thenApply(heard -> heard.shards().entrySet().stream()
+                        .filter(owned -> owned.getValue().epoch() >= epochs[owned.getKey()])
+                        .collect(toMap(
+                                Map.Entry::getKey, owned -> owned.getValue().next())));
         return new WriterPoll<>(loop, this::routes, allShards(), "its writer", question).run(deadlineNs);
     }
 

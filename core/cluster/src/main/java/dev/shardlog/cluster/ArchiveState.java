@@ -2,6 +2,9 @@ package dev.shardlog.cluster;
 
 import dev.shardlog.runtime.Wire;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * How far the metadata has been archived in the bucket. The archive is a series of numbered objects for each timeline.
@@ -46,7 +49,7 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
         return state.versionOf(DEBT_KEY);
     }
 
-    /** The latest version that has changed an index, a field, an alias, a shortage or a token, since the archive began. */
+    /** The latest version that has changed an index, a field, an alias, a shortage, a token, a setting or who consumes, since the archive began. */
     public static long namesVersion(ClusterState state) {
         return state.versionOf(NAMES_KEY);
     }
@@ -68,19 +71,47 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
     }
 
     /** Call it after each command. While the archive is in debt, a change of names adds to the debt, and nothing waits. */
-    @SuppressWarnings("ReferenceEquality") // States share what has not changed.
     static void noteNames(Draft draft) {
         ClusterState before = draft.before;
         ClusterState after = draft.finish();
-        if (before.values() != after.values()
-                && isKept(before)
-                && NAME_PREFIXES.stream()
-                        .anyMatch(prefix -> !before.values(prefix).equals(after.values(prefix)))) {
+        if ((differInNames(before, after)
+                        || differInConsumers(before, after)
+                        || differInSettings(before.settings(), after.settings()))
+                && isKept(before)) {
             draft.values().put(NAMES_KEY, new Stored(draft.version(), new byte[0]));
             if (isInDebt(before)) {
                 owe(draft);
             }
         }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // States share what has not changed.
+    private static boolean differInNames(ClusterState before, ClusterState after) {
+        return before.values() != after.values()
+                && NAME_PREFIXES.stream()
+                        .anyMatch(prefix -> !before.values(prefix).equals(after.values(prefix)));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean differInConsumers(ClusterState before, ClusterState after) {
+        return before.consumers() != after.consumers()
+                && !ownersOfConsumers(before).equals(ownersOfConsumers(after));
+    }
+
+    /** Indexers register again by themselves, and a commit that is lost only keeps more log. */
+    private static Map<String, String> ownersOfConsumers(ClusterState state) {
+        return state.consumers().entrySet().stream()
+                .filter(consumer -> !consumer.getValue().indexer())
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        consumer ->
+                                Objects.requireNonNullElse(consumer.getValue().owner(), "")));
+    }
+
+    private static boolean differInSettings(Settings before, Settings after) {
+        return before.retentionMillis() != after.retentionMillis()
+                || before.replicas() != after.replicas()
+                || before.partitions() != after.partitions();
     }
 
     static void owe(Draft draft) {

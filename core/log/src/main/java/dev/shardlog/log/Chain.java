@@ -99,10 +99,22 @@ public record Chain(
 
     /** The gaps that cleanup has not passed yet, oldest first. */
     public List<Gap> gaps() {
-        return IntStream.range(1, segments.size())
+        return gapsAfter(head()).toList();
+    }
+
+    /** Those that end beyond a position. */
+    private Stream<Gap> gapsAfter(long position) {
+        return IntStream.range(Math.max(1, countWhile(segment -> segment.start() <= position)), segments.size())
                 .mapToObj(this::gapBefore)
-                .filter(Objects::nonNull)
-                .toList();
+                .filter(Objects::nonNull);
+    }
+
+    /** How many writes lie from one position up to another, which is all positions but the gaps'. */
+    public long writesBetween(long from, long to) {
+        long skipped = gapsAfter(from)
+                .mapToLong(gap -> Math.max(0, Math.min(to, gap.to()) - Math.max(from, gap.from())))
+                .sum();
+        return Math.max(0, to - from - skipped);
     }
 
     public @Nullable Gap gapAt(long position) {

@@ -14,6 +14,9 @@ public record HoldNames(long version, Set<String> names) implements Request<Hold
     /** Holds up no write, and so only shows who would hear. */
     public static final HoldNames NONE = new HoldNames(0, Set.of());
 
-    /** @param epochs by shard, for those whose earlier owners this writer has sealed */
-    public record Held(Map<Integer, Integer> epochs) {}
+    /** @param shards by number, those whose earlier owners this writer has sealed */
+    public record Held(Map<Integer, Owned> shards) {}
+
+    /** @param next the position of the shard's next write */
+    public record Owned(int epoch, long next) {}
 }

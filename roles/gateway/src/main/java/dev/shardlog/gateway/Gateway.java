@@ -272,7 +272,7 @@ public final class Gateway implements HttpServer.Handler {
         long arrivedAt = metadata.state().version();
         return (match.permission() == WRITE ? arrival.admitWrite(loop, metadata) : Done.now())
                 .thenCompose(admitted -> match.answer().get())
-                .thenCompose(reply -> changesNames(match)
+                .thenCompose(reply -> changesNames(match) || changesConsumersOrSettings(match)
                         ? archive.beforeAnswer(arrivedAt).thenApply(archived -> reply)
                         : completedFuture(reply))
                 .exceptionally(error -> Replies.error(explained(match.permission(), Failure.of(error))))
@@ -297,6 +297,11 @@ public final class Gateway implements HttpServer.Handler {
                                 "/_log/",
                                 "/_cluster/")
                         .noneMatch(match.route()::contains);
+    }
+
+    private static boolean changesConsumersOrSettings(RouteTable.Match match) {
+        return (match.route().contains("/_log/consumers/") && !match.route().endsWith("/_commit"))
+                || (match.permission() == OPERATE && match.route().endsWith("/_log/settings"));
     }
 
     private Failure explained(Permission permission, Failure failure) {

@@ -264,8 +264,11 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
-    public CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs) {
-        return hearEveryWriter();
+    public CompletableFuture<Map<Integer, Long>> hold(HoldNames hold, int[] epochs, long deadlineNs) {
+        return hearEveryWriter()
+                .thenApply(heard -> IntStream.range(0, epochs.length)
+                        .boxed()
+                        .collect(Collectors.toMap(shard -> shard, shard -> 0L)));
     }
 
     @Override

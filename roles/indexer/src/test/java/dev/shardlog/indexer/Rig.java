@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -113,8 +114,10 @@ final class Rig {
             }
 
             @Override
-            public CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs) {
-                return Done.now();
+            public CompletableFuture<Map<Integer, Long>> hold(HoldNames hold, int[] epochs, long deadlineNs) {
+                return CompletableFuture.completedFuture(state.shardNumbers().stream()
+                        .collect(Collectors.toMap(
+                                shard -> shard, shard -> (long) log.get(shard).size())));
             }
 
             @Override

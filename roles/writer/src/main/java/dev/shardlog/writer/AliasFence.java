@@ -111,7 +111,7 @@ final class AliasFence {
         }
         return new HoldNames.Held(shards.all().stream()
                 .filter(shard -> shard.phase() != OwnedShard.Phase.SEALING)
-                .collect(toMap(shard -> shard.number, shard -> shard.epoch)));
+                .collect(toMap(shard -> shard.number, shard -> new HoldNames.Owned(shard.epoch, shard.next()))));
     }
 
     /** Only the metadata ends a hold. This tells where that has happened. */

@@ -63,6 +63,7 @@ final class OwnedShard {
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private long parkedBytes;
     private @Nullable ShardLog log;
+    private long foundEnd;
     private @Nullable LeadIn leadIn;
     private String waitingFor = "its last backend to seal it and give back its tail";
     private Phase phase = Phase.SEALING;
@@ -185,8 +186,14 @@ final class OwnedShard {
         return phase == Phase.HOMELESS;
     }
 
-    void findNoHome() {
+    void findNoHome(long end) {
         phase = Phase.HOMELESS;
+        foundEnd = end;
+    }
+
+    /** The position after every write that the shard has taken, once it is sealed. */
+    long next() {
+        return log == null ? foundEnd : log.next();
     }
 
     long heldBytes() {

@@ -198,7 +198,7 @@ final class Takeovers {
                 .or(() -> policy.destination(shard));
         if (first.isEmpty()) {
             if (shard.chain().open() != null) {
-                owned.findNoHome();
+                owned.findNoHome(found.end());
             }
             owned.waitFor("enough servers of backend '" + shard.target() + "'");
             loop.schedule(PAUSE, () -> resume(owned, found));

@@ -97,10 +97,10 @@ final class AliasScene {
         String key = Holds.key(world.random().nextLong(), "admin");
         Set<String> names = planned(plan).namesToHold();
         ClusterState held = world.await(admin.metadata().commit(Holds.hold(key, names)));
-        world.await(persist(() ->
+        Map<Integer, Long> positions = world.await(persist(() ->
                 fencer.hold(new HoldNames(held.version(), names), held.routes().epochs(), deadlineNs())));
         NameChange change = planned(plan);
-        change.use(new Holds.Hold(key, held.versionOf(key)));
+        change.use(new Holds.Hold(key, held.versionOf(key)), positions);
         ClusterState changed = world.await(admin.metadata().commit(change.command(ProducerId.issue(app))));
         world.await(persist(() -> fencer.release(changed.version(), deadlineNs())));
     }

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.documents.mapping.Deletion;
 import dev.shardlog.log.Gap;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.recovery.Declarations;
@@ -20,6 +22,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code recover} refuses, and what it makes of the disks that are left. */
 @Tag("slow")
@@ -222,6 +227,97 @@ final class ClusterRecoveryTest {
         assertThat(stopped.recover(NO_LOSS).source()).isEqualTo("the disk of metadata-2");
         start(scene, stopped);
         assertThat(shop.await("GET /_mapping", "").has("products")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anIndexKeepsTheWritesOnObjectsOnlyIfTheyFollowedADeletionWhoseDropIsInAGap(boolean deletedFirst) {
+        Scene scene = written(OBJECTS, 2);
+        Http shop = new Http(scene.cluster, "shop");
+        shop.await("PUT /products/_doc/deleted", "{}");
+        scene.switchTo(BROKERS);
+        if (deletedFirst) {
+            shop.await("DELETE /products", "");
+        }
+        shop.await("PUT /products/_doc/lost", "{}");
+        scene.switchTo(OBJECTS);
+        shop.await("PUT /products/_doc/kept", "{}");
+        if (!deletedFirst) {
+            scene.switchTo(BROKERS);
+            shop.await("DELETE /products", "");
+        }
+
+        recoverFromTheBucketAlone(scene);
+        scene.runMillis(10_000);
+        shop.await("PUT /products/_doc/new?refresh=true", "{}");
+
+        assertThat(shop.await("GET /products/_search", "").at("/hits/hits").findValuesAsString("_id"))
+                .containsExactlyInAnyOrderElementsOf(deletedFirst ? List.of("kept", "new") : List.of("new"));
+        ApiClients.requireAgreement(shop, 0);
+    }
+
+    @Test
+    void aDeletionIsOnRecordUntilASnapshotHasItsDrop() {
+        Scene scene = written(BROKERS, 1);
+        SimBucket.Rule stalled =
+                scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
+        Http shop = new Http(scene.cluster, "shop");
+        shop.await("PUT /products", "");
+        shop.await("DELETE /products", "");
+
+        scene.runMillis(100_000);
+        assertThat(Deletion.all(scene.cluster.state())).hasSize(1);
+
+        stalled.lift();
+        shop.await("PUT /_log/settings", "{\"retention\":\"5s\"}");
+        scene.runMillis(60_000);
+        assertThat(Deletion.all(scene.cluster.state())).isEmpty();
+    }
+
+    @Test
+    void aConsumersLagLeavesOutAGap() {
+        Scene scene = written(OBJECTS, 1);
+        Http shop = new Http(scene.cluster, "shop");
+        shop.await("PUT /_log/consumers/audit", "");
+        scene.runMillis(3000);
+
+        recoverFromTheBucketAlone(scene);
+        scene.call(0).await();
+
+        assertThat(shop.await("GET /_log/consumers", "").findValuesAsString("lag"))
+                .containsOnly("2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            PUT /_log/consumers/other        | ''
+            DELETE /_log/consumers/audit     | ''
+            PUT /_log/consumers/audit/_owner | {"token":"reader"}
+            PUT /_log/settings               | {"retention":"9h"}
+            """)
+    void aChangeOfConsumersOrSettingsThatWasJustAnsweredComesBack(String route, String body) {
+        Scene scene = written(BROKERS, 1);
+        Http shop = new Http(scene.cluster, "shop");
+        shop.await("PUT /_log/consumers/audit", "");
+        shop.await("PUT /_tokens/reader", "{\"rights\":[\"read\"]}");
+        shop.await(route, body);
+        ClusterState answered = scene.cluster.state();
+
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        stopped.recover(NO_LOSS);
+        start(scene, stopped);
+
+        for (String name : List.of("audit", "other")) {
+            assertThat(scene.cluster.state().consumers().get(name))
+                    .isEqualTo(answered.consumers().get(name));
+        }
+        assertThat(scene.cluster.state().settings()).isEqualTo(answered.settings());
+    }
+
+    private static void recoverFromTheBucketAlone(Scene scene) {
+        StoppedCluster stopped = losing(scene, Role.values());
+        stopped.recover(ANY_LOSS);
+        start(scene, stopped);
     }
 
     @Test

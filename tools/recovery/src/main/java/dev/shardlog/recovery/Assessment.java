@@ -120,7 +120,7 @@ record Assessment(
             return disk != null && disk.needed() > state.version();
         });
         if (!ahead.isEmpty()) {
-            lines.add("Indexes, fields, aliases or tokens changed after version " + state.version()
+            lines.add("Indexes, fields, aliases, tokens, consumers or settings changed after version " + state.version()
                     + " while the archive could not be written, as " + ahead.getFirst()
                     + " has noted. Those changes are missing, and writes that relied on them may get other outcomes.");
         }

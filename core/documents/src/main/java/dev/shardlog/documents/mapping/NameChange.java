@@ -35,6 +35,7 @@ public final class NameChange {
     private final Set<String> deleted = new TreeSet<>();
     private @Nullable Map<String, Set<String>> aliasesByIndex;
     private @Nullable List<String> allIndexes;
+    private long @Nullable [] heldAt;
 
     public NameChange(ClusterState state) {
         this.state = state;
@@ -147,8 +148,14 @@ public final class NameChange {
         return !Names.isAlias(state, name) && !Names.isIndex(state, name);
     }
 
-    /** Makes the command end this hold, and conflict if it has ended before. */
-    public void use(Holds.Hold hold) {
+    /**
+     * Makes the command end this hold, and conflict if it has ended before.
+     *
+     * @param positions where each shard was when its writer heard of the hold
+     */
+    public void use(Holds.Hold hold, Map<Integer, Long> positions) {
+        heldAt = new TreeMap<>(positions)
+                .values().stream().mapToLong(Long::longValue).toArray();
         expected.put(hold.key(), hold.version());
         removals.add(hold.key());
     }
@@ -219,6 +226,7 @@ public final class NameChange {
     public Command.Put command(ProducerId dropper) {
         Set<String> changed = new TreeSet<>(deleted);
         changed.addAll(aliases.keySet());
+        Map<String, Integer> ended = new TreeMap<>();
         for (String name : changed) {
             List<Names.Target> targets =
                     List.copyOf(aliases.getOrDefault(name, Map.of()).values());
@@ -228,6 +236,7 @@ public final class NameChange {
             if (ends) {
                 Names.settledScope(state, name);
                 writes.put(Names.CLEARING + name, Wire.encode(dropper));
+                ended.put(name, before.generation());
             }
             if (!targets.isEmpty()) {
                 checkAlias(name, targets);
@@ -242,6 +251,9 @@ public final class NameChange {
                 writes.put(
                         Names.NAMES + name, Wire.encode(new Names.Name(before.generation() + (ends ? 1 : 0), targets)));
             }
+        }
+        if (heldAt != null && !ended.isEmpty()) {
+            writes.put(Deletion.keyAfter(state), Wire.encode(new Deletion(ended, heldAt)));
         }
         long newNames = writes.keySet().stream()
                 .filter(key -> key.startsWith(Names.NAMES) && !state.values().containsKey(key))

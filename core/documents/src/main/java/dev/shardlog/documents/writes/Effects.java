@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.Deletion;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
@@ -146,6 +147,23 @@ public final class Effects {
             return outcome == null ? null : noted(turn, scope, outcome);
         }
 
+        /** Ends the generations whose drops may have lain in a gap, which ends at this position. */
+        public void crossGap(long to) throws IOException {
+            for (Deletion deletion : Deletion.all(state).values()) {
+                if (deletion.positions()[notes.shard()] < to) {
+                    for (Map.Entry<String, Integer> ended :
+                            deletion.generations().entrySet()) {
+                        drop(ended.getKey(), ended.getValue());
+                    }
+                }
+            }
+        }
+
+        private void drop(String name, int generation) throws IOException {
+            notes.drop(name, generation);
+            mappings.noteDrop(name, generation);
+        }
+
         /** A write with conditions has a sender who hears its outcome. Any other was acknowledged. */
         private Outcome noted(Turn turn, String scope, Outcome outcome) throws IOException {
             if (turn.has(Conditions.KEYED)) {
@@ -171,8 +189,7 @@ public final class Effects {
                     if (generation >= Names.of(state, write.index()).generation()) {
                         return null;
                     }
-                    notes.drop(write.index(), generation);
-                    mappings.noteDrop(write.index(), generation);
+                    drop(write.index(), generation);
                 }
                 return Outcome.ACCEPTED;
             }

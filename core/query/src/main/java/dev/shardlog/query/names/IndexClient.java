@@ -52,8 +52,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class IndexClient {
     /** The way to the writers and the log. A call with a deadline fails transiently at it. */
     public interface Log {
-        /** Completes once each shard's owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
-        CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs);
+        /** Gives each shard's next position, once its owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
+        CompletableFuture<Map<Integer, Long>> hold(HoldNames hold, int[] epochs, long deadlineNs);
 
         /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. */
         CompletableFuture<?> release(long version, long deadlineNs);

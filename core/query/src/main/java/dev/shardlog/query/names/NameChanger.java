@@ -38,6 +38,7 @@ final class NameChanger {
         this.finisher = new DropFinisher(access, log);
         this.turns = new NameTurns(access);
         this.holder = new NameHolder(access, log);
+        new DeletionSweeper(access).start();
     }
 
     /** A plan that misses an index, has a pattern, or gives an alias a name that seems free, needs {@link DocumentClient#awaitIndexes every index}. */
@@ -97,12 +98,12 @@ final class NameChanger {
         var _ = first.command(new ProducerId(0, 0));
         return holder.whileHeld(
                 names,
-                hold -> access.persist(() -> access.metadata
+                (hold, positions) -> access.persist(() -> access.metadata
                         .sync()
                         .thenCompose(settled -> hold.standsIn(settled)
                                         && names.containsAll(
                                                 planned(plan, settled).namesToHold())
-                                ? commitInTurn(by, plan.andThen(change -> change.use(hold)), names)
+                                ? commitInTurn(by, plan.andThen(change -> change.use(hold, positions)), names)
                                 : attempt(by, plan, settled))));
     }
 

@@ -6,7 +6,6 @@ import dev.shardlog.documents.mapping.Holds;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.ReplicaSelector;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.HashMap;
@@ -15,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Has every writer {@linkplain Holds hold} names while they change, and aborts the holds that nobody will use. It lives on a loop. */
 final class NameHolder {
@@ -35,13 +34,15 @@ final class NameHolder {
         access.loop.every(PATROL, this::patrol);
     }
 
-    /** Runs a step while no writer logs a write to these names. */
-    <T> CompletableFuture<T> whileHeld(Set<String> names, Function<Holds.Hold, CompletableFuture<T>> step) {
+    /** Runs a step while no writer logs a write to these names. It is given the position in each shard from which that is so. */
+    <T> CompletableFuture<T> whileHeld(
+            Set<String> names, BiFunction<Holds.Hold, Map<Integer, Long>, CompletableFuture<T>> step) {
         // A change that cannot go ahead is to hold up no write.
         return tell(HoldNames.NONE, access.metadata.state()).thenCompose(reachable -> hold(names, step));
     }
 
-    private <T> CompletableFuture<T> hold(Set<String> names, Function<Holds.Hold, CompletableFuture<T>> step) {
+    private <T> CompletableFuture<T> hold(
+            Set<String> names, BiFunction<Holds.Hold, Map<Integer, Long>, CompletableFuture<T>> step) {
         String key = Holds.key(access.loop.random().nextLong(), access.node);
         inUse.add(key);
         CompletableFuture<T> result = access.metadata
@@ -52,7 +53,8 @@ final class NameHolder {
                         throw Failure.retryable(
                                 "nothing was deleted or changed, because another request has changed the names");
                     }
-                    return tell(new HoldNames(hold.version(), names), state).thenCompose(held -> step.apply(hold));
+                    return tell(new HoldNames(hold.version(), names), state)
+                            .thenCompose(positions -> step.apply(hold, positions));
                 });
         access.loop.after(result, () -> {
             inUse.remove(key);
@@ -65,7 +67,7 @@ final class NameHolder {
      * One attempt to tell everyone who can log a write and may not know this state. A writer that nobody reaches cannot be told from one
      * that is dead, and takes writes until an heir has sealed it.
      */
-    private CompletableFuture<Done> tell(HoldNames hold, ClusterState state) {
+    private CompletableFuture<Map<Integer, Long>> tell(HoldNames hold, ClusterState state) {
         return log.hold(hold, state.routes().epochs(), access.loop.nowNs() + WRITERS_TIMEOUT.toNanos())
                 .handle((heard, error) -> {
                     if (error != null) {
@@ -73,7 +75,7 @@ final class NameHolder {
                                 "nothing was deleted or changed, because some shard's writer cannot be told to stop writing to the index: "
                                         + Failure.of(error).getMessage());
                     }
-                    return Done.DONE;
+                    return heard;
                 });
     }
 

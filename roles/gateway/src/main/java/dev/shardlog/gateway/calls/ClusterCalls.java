@@ -21,7 +21,7 @@ public interface ClusterCalls {
     CompletableFuture<Appended> append(Numbered request);
 
     /** Completes once each shard's owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
-    CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs);
+    CompletableFuture<Map<Integer, Long>> hold(HoldNames hold, int[] epochs, long deadlineNs);
 
     /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. */
     CompletableFuture<?> release(long version, long deadlineNs);

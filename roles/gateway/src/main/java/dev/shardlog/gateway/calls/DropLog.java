@@ -5,6 +5,7 @@ import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.query.names.IndexClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives changes of indexes and aliases their way to the writers. */
@@ -13,7 +14,7 @@ public record DropLog(ClusterCalls cluster) implements IndexClient.Log {
     private static final Duration PAGE_WAIT = Duration.ofSeconds(1);
 
     @Override
-    public CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs) {
+    public CompletableFuture<Map<Integer, Long>> hold(HoldNames hold, int[] epochs, long deadlineNs) {
         return cluster.hold(hold, epochs, deadlineNs);
     }
 

@@ -51,7 +51,7 @@ public final class NetworkCalls implements ClusterCalls {
     }
 
     @Override
-    public CompletableFuture<?> hold(HoldNames hold, int[] epochs, long deadlineNs) {
+    public CompletableFuture<Map<Integer, Long>> hold(HoldNames hold, int[] epochs, long deadlineNs) {
         return router.hold(hold, epochs, deadlineNs);
     }
 

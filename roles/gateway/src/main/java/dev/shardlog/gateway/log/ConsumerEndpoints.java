@@ -193,7 +193,8 @@ public final class ConsumerEndpoints {
         long lag = 0;
         for (Map.Entry<Integer, Long> position : consumer.positions().entrySet()) {
             Shard shard = state.shard(position.getKey());
-            lag += Math.max(0, tails.getOrDefault(shard.number(), leastTail(shard)) - position.getValue());
+            lag += shard.chain()
+                    .writesBetween(position.getValue(), tails.getOrDefault(shard.number(), leastTail(shard)));
         }
         Holdback held = Holdback.of(state, name, backend -> true);
         return new ConsumerView(

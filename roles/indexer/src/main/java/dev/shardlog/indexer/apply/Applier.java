@@ -164,6 +164,7 @@ public final class Applier {
                 break;
             }
             if (work.slice().isGap() && work.slice().next() <= work.stopAt()) {
+                effects.of(notes.get(work.slot())).crossGap(work.slice().next());
                 positions[work.slot()] = work.slice().next();
                 store.restsOn(state.version());
             }

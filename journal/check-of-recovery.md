@@ -1,0 +1,35 @@
+# An independent check of the archive, rebuilt chains and `recover`
+
+A tester (a model) that wrote none of them read the code, and tried the likeliest faults on real processes.
+
+| Tried | Result |
+|---|---|
+| An index is deleted on brokers and loaded again on objects; all but the bucket is lost | [loss-50](bugs/loss-50.md), twice; the control passed. It also showed [wrong-55](bugs/wrong-55.md) |
+| The metadata is lost just after consumers register | [loss-51](bugs/loss-51.md), twice; the control passed |
+| A deletion during an outage of the bucket, answered or not, and then lost | Later writes were found |
+| Every node starts on an empty disk before `recover` | It still demanded `--accept-loss`, and no position came twice |
+| 7,928 additions with resends and a 5 s retention, through a switch, kills, a pause, an outage of the bucket and two recoveries, each without one broker's disk | Each was read once at its position; sums and digests agreed |
+| After a recovery's gap: a keyed resend, `if_seq_no`, a rejection, an order to split, an emptied indexer, a drain and cleanup | All were right |
+
+The gap after `declare-lost` was only read: with three brokers, the shard waits for a spare one.
+
+## Tests that became less strict
+
+| Test | What it no longer checks |
+|---|---|
+| `ChainWatch`, "cleanup waits for every consumer" | Anything after a recovery. Only the head that the rebuild finds needs the excuse |
+| `MemberChanges.finishOnceBack`, and hang-4's test with a quota of 0 | [An earlier check](check-of-names-eras-and-moves.md) has both, and this one agrees |
+| `History`'s labels and `ChainWatch`'s ends of segments | That they stay the same across a recovery. The manual allows the change |
+
+`SimConsumer` crosses any gap, and `ChainWatch` allows any after a recovery, but `History` excuses only those that `GapWatch` or the test has accepted.
+`TwoBrokersLostTest`, `OldMetadataTest`, `HealthTest` and `EndToEndTest` are as strict as before.
+
+`RecoverTest`'s ports of the five cases of old metadata demand more than the originals. But their archive is current, so they rebuild no unknown segment and lose no deletion or field.
+The simulator's disasters check indexes' contents only where no gap arises, which hid loss-50.
+
+## Leads, from reading only
+
+- A backend or brokers that were added during an outage of the bucket are not surveyed. If a shard's last writes went only there, their positions may be given again, since a lost debt leaves no gap.
+- Old copies of two brokers' disks count as present. After a fallback that the archive lacks, `recover` would report no loss and leave no gap.
+- Without an accepted loss, a hole that is older than the retention passes for cleanup, even if a consumer has not passed it. Sound segments before it are then given up.
+- A saved `node.yaml` from before `move-bucket` leads `recover` to the old bucket's archive.
