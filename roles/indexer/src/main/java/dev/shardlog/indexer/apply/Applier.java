@@ -23,7 +23,6 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +42,7 @@ public final class Applier {
 
     /**
      * A round ends once the documents that it has read and the outcomes that it holds are this large. Its own records are no
-     * measure of either, and gets wait for its end.
+     * measure of either.
      */
     static final long ROUND_BYTES = 4 << 20;
 
@@ -94,9 +93,13 @@ public final class Applier {
     private final List<Notes> notes;
     private final List<AppliedEpochs> openedEpochs = new ArrayList<>();
 
-    /** By slot, the decoded slices in the middle of which a round has used up its bytes. */
+    /** By slot, the decoded slices in the middle of which a round has ended. */
     private final Map<Integer, Decoded> unfinished = new HashMap<>();
 
+    /** By slot, the count of {@link #turns} when it last had one. So a shard that ends a round goes last in the next. */
+    private final long[] lastTurns;
+
+    private long turns;
     private long readBeforeRound;
     private long outcomeBytes;
     private String lastFailure = "";
@@ -111,6 +114,7 @@ public final class Applier {
         this.store = store;
         this.mappings = mappings;
         this.positions = store.positions().clone();
+        this.lastTurns = new long[positions.length];
         this.notes = IntStream.range(0, positions.length)
                 .mapToObj(
                         slot -> new Notes(store.documents(), partition.shards().get(slot), positions[slot]))
@@ -142,10 +146,15 @@ public final class Applier {
 
     /** Applies as much as the mappings in {@code state} and the store's memory allow, and installs some documents. */
     public Progress apply(ClusterState state, List<Work> works, boolean proposes) throws IOException {
-        return whole(() -> applyAndShow(state, works, proposes));
+        return apply(state, new Round(works), proposes);
     }
 
-    private Progress applyAndShow(ClusterState state, List<Work> works, boolean proposes) throws IOException {
+    /** The same, and answers the round's gets on the way. */
+    public Progress apply(ClusterState state, Round round, boolean proposes) throws IOException {
+        return whole(() -> applyAndShow(state, round, proposes));
+    }
+
+    private Progress applyAndShow(ClusterState state, Round round, boolean proposes) throws IOException {
         Effects effects = new Effects(store.documents(), mappings, state);
         int writes = 0;
         waiting = false;
@@ -155,14 +164,9 @@ public final class Applier {
         int failed = 0;
         readBeforeRound = store.readBytes();
         outcomeBytes = 0;
-        // Costly shards go last, so that they hold up no others.
-        List<Work> ordered = works.stream()
-                .sorted(Comparator.comparing(work -> unfinished.containsKey(work.slot())))
-                .toList();
-        for (Work work : ordered) {
-            if (isOver()) {
-                break;
-            }
+        round.begin(positions, lastTurns);
+        for (Work work = round.next(); work != null && !isOver(); work = round.next()) {
+            lastTurns[work.slot()] = ++turns;
             if (work.slice().isGap() && work.slice().next() <= work.stopAt()) {
                 effects.of(notes.get(work.slot())).crossGap(work.slice().next());
                 positions[work.slot()] = work.slice().next();
@@ -182,8 +186,9 @@ public final class Applier {
                 unreadable.add(work.slot());
                 continue;
             }
-            failed += apply(effects.of(notes.get(work.slot())), work, records, proposes, run.outcomes());
-            if (isSpent() && positions[work.slot()] < work.slice().next()) {
+            failed += apply(effects.of(notes.get(work.slot())), round, work, records, proposes, run.outcomes());
+            if ((isSpent() || round.hasUsedQuota())
+                    && positions[work.slot()] < work.slice().next()) {
                 boolean keeps = keptRecords() == 0 || keptRecords() + records.size() <= MOST_KEPT_RECORDS;
                 unfinished.put(work.slot(), new Decoded(work.slice(), keeps ? records : List.of()));
             }
@@ -194,7 +199,7 @@ public final class Applier {
                 writes += run.outcomes().size();
             }
         }
-        Standing standing = show(1 + writes / WRITES_PER_SLICE);
+        Standing standing = show(round, 1 + writes / WRITES_PER_SLICE);
         return new Progress(
                 positions.clone(), standing, waiting, effects.proposal(), unreadable, runs, failed, lastFailure);
     }
@@ -220,10 +225,23 @@ public final class Applier {
         return isSpent() || store.isFull() || store.pendingBytes() >= mostPendingBytes;
     }
 
-    private Standing show(int slices) throws IOException {
+    /** The store is whole between two writes. What a get reads is not the round's cost. */
+    private void answerGet(Round round) throws IOException {
+        long before = store.readBytes();
+        torn = false;
+        try {
+            round.answerOne();
+        } finally {
+            torn = true;
+        }
+        readBeforeRound += store.readBytes() - before;
+    }
+
+    private Standing show(Round round, int slices) throws IOException {
+        answerGet(round);
         int before = store.installing();
         for (int slice = 0; slice < slices && store.installSome(); slice++) {
-            // Each call is one slice.
+            answerGet(round);
         }
         store.publish(positions);
         int left = store.installing();
@@ -248,7 +266,12 @@ public final class Applier {
     }
 
     private int apply(
-            Effects.ShardEffects effects, Work work, List<LogRecord> records, boolean proposes, List<Outcome> outcomes)
+            Effects.ShardEffects effects,
+            Round round,
+            Work work,
+            List<LogRecord> records,
+            boolean proposes,
+            List<Outcome> outcomes)
             throws IOException {
         int slot = work.slot();
         int shard = partition.shards().get(slot);
@@ -258,7 +281,7 @@ public final class Applier {
             if (record.position() < positions[slot]) {
                 continue;
             }
-            if (record.position() >= work.stopAt() || isOver()) {
+            if (record.position() >= work.stopAt() || isOver() || round.hasUsedQuota()) {
                 break;
             }
             Invariants.require(record.position() == positions[slot], "a shard is applied without gaps");
@@ -280,6 +303,9 @@ public final class Applier {
             outcomes.add(outcome);
             outcomeBytes += outcome.detail().length;
             positions[slot]++;
+            if (round.noteWrite(slot)) {
+                answerGet(round);
+            }
         }
         return failed;
     }

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps at most one slice of the log in hand for each shard of a partition, which bounds what reading can cost. A slice has
+ * Keeps at most one page of the log in hand for each shard of a partition, which bounds what reading can cost. A slice has
  * whole blocks, so those that are larger than was asked for take turns.
  */
 public final class Feeds {
@@ -20,7 +20,11 @@ public final class Feeds {
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(2);
 
     private static final class Feed {
-        LogSource.@Nullable Slice slice;
+        final ReadAhead reads;
+
+        @Nullable
+        Preview inHand;
+
         MemoryQueue.@Nullable Grant room;
 
         /** Whether it gave up a slice that it could not apply, and reads again once it can. */
@@ -32,8 +36,12 @@ public final class Feeds {
         long stopAt = Long.MAX_VALUE;
         Loop.Timer holdEnd = () -> {};
 
+        Feed(ReadAhead reads) {
+            this.reads = reads;
+        }
+
         void empty() {
-            slice = null;
+            inHand = null;
             if (room != null) {
                 room.release();
                 room = null;
@@ -49,7 +57,6 @@ public final class Feeds {
     private final Runnable onWork;
     private final Consumer<Failure> onGone;
     private final List<Feed> feeds;
-    private int firstSlot;
     private boolean closed;
 
     public Feeds(
@@ -66,7 +73,9 @@ public final class Feeds {
         this.oversized = new MemoryQueue(loop, bufferBytes / 2);
         this.onWork = onWork;
         this.onGone = onGone;
-        this.feeds = shards.stream().map(shard -> new Feed()).toList();
+        this.feeds = shards.stream()
+                .map(shard -> new Feed(new ReadAhead(loop, log, shard, pageBytes, onWork)))
+                .toList();
     }
 
     /** Fills an empty slot. */
@@ -81,7 +90,7 @@ public final class Feeds {
                 held -> {
                     feed.room = held.grant();
                     if (held.value().next() > from) {
-                        feed.slice = held.value();
+                        feed.inHand = new Preview(held.value());
                         onWork.run();
                     } else {
                         read(slot, from);
@@ -99,7 +108,7 @@ public final class Feeds {
     private CompletableFuture<LogSource.Slice> ask(int slot, long from) {
         Feed feed = feeds.get(slot);
         feed.answered = false;
-        return log.read(shards.get(slot), from, pageBytes).thenApply(slice -> {
+        return feed.reads.read(from).thenApply(slice -> {
             feed.answered = slice.next() > from;
             return slice;
         });
@@ -114,12 +123,10 @@ public final class Feeds {
         return excess;
     }
 
-    /** What can be applied, below {@code until} if that is given. Shards take turns to go first, in case memory runs out before the last. */
+    /** What can be applied, below {@code until} if that is given. */
     public List<Applier.Work> work(long[] applied, long @Nullable [] until) {
         List<Applier.Work> works = new ArrayList<>();
-        firstSlot = (firstSlot + 1) % feeds.size();
-        for (int i = 0; i < feeds.size(); i++) {
-            int slot = (firstSlot + i) % feeds.size();
+        for (int slot = 0; slot < feeds.size(); slot++) {
             Feed feed = feeds.get(slot);
             long stopAt = until == null ? feed.stopAt : Math.min(feed.stopAt, until[slot]);
             if (applied[slot] >= stopAt) {
@@ -128,14 +135,21 @@ public final class Feeds {
                     feed.empty();
                     feed.parked = true;
                 }
-            } else if (feed.slice != null) {
-                works.add(new Applier.Work(slot, feed.slice, stopAt));
+            } else if (feed.inHand != null) {
+                works.add(new Applier.Work(slot, feed.inHand.slice(), stopAt));
             } else if (feed.parked) {
                 feed.parked = false;
                 read(slot, applied[slot]);
             }
         }
         return works;
+    }
+
+    /** A shard's unapplied slices up to {@code tail}. Null while they are being read, and empty if they cannot be held. */
+    @Nullable
+    List<Preview> upTo(int slot, long tail) {
+        Feed feed = feeds.get(slot);
+        return closed || feed.inHand == null ? null : feed.reads.upTo(feed.inHand, tail);
     }
 
     /** Whether it waits for the log, and not for its turn or for the replica. */
@@ -145,7 +159,8 @@ public final class Feeds {
 
     public long bytesInHand() {
         return feeds.stream()
-                .mapToLong(feed -> feed.slice == null ? 0 : feed.slice.bytes())
+                .mapToLong(feed -> feed.reads.bytes()
+                        + (feed.inHand == null ? 0 : feed.inHand.slice().bytes()))
                 .sum();
     }
 

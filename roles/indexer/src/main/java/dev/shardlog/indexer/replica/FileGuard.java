@@ -45,7 +45,7 @@ public record FileGuard(IndexStore store, Consumer<Exception> end) {
         });
     }
 
-    private void requireUndamaged() {
+    void requireUndamaged() {
         IOException damage = store.folder().damage();
         if (damage != null) {
             end.accept(damage);

@@ -14,7 +14,9 @@ import dev.shardlog.indexer.apply.Applier;
 import dev.shardlog.indexer.apply.DetailRoom;
 import dev.shardlog.indexer.apply.Feeds;
 import dev.shardlog.indexer.apply.RecentOutcomes;
+import dev.shardlog.indexer.apply.Round;
 import dev.shardlog.indexer.apply.Waiters;
+import dev.shardlog.indexer.apply.WaitingGets;
 import dev.shardlog.indexer.apply.WantedOutcomes;
 import dev.shardlog.indexer.log.Lag;
 import dev.shardlog.indexer.log.UnbrokenLog;
@@ -48,7 +50,6 @@ import java.util.stream.Stream;
  */
 public final class Replica implements LocalCopy {
     private static final Duration MAPPING_RETRY = Duration.ofMillis(20);
-    private static final int MAX_QUEUED_GETS = 4096;
 
     /** The workers of a partition, which outlive its replicas. */
     public record Workers(Worker apply, Worker index, SegmentJobs.Workers jobs) {}
@@ -70,6 +71,7 @@ public final class Replica implements LocalCopy {
     private final Ending ending;
     private final Feeds feeds;
     private final Waiters waiters;
+    private final WaitingGets gets;
     private final Lag lag;
     private final RecentOutcomes outcomes;
     private final RejectionReader rejections;
@@ -82,7 +84,6 @@ public final class Replica implements LocalCopy {
     private long[] searchable;
     private long[] committed;
     private long failedWrites;
-    private int queuedGets;
     private boolean applying;
     private boolean extendingMapping;
     private boolean full;
@@ -130,6 +131,7 @@ public final class Replica implements LocalCopy {
                 bufferBytes / 2,
                 applySoon::request,
                 gone -> end(gone.getMessage(), true));
+        this.gets = new WaitingGets(loop, waiters, feeds, slot -> applied[slot], read -> run(workers.apply(), read));
         this.indexing = new Indexing(around.exchange(), this, around.tuning().refreshPeriod());
         for (int slot = 0; slot < applied.length; slot++) {
             feeds.read(slot, applied[slot]);
@@ -157,6 +159,7 @@ public final class Replica implements LocalCopy {
     }
 
     private void apply() {
+        gets.update();
         if (closed || applying) {
             return;
         }
@@ -171,7 +174,9 @@ public final class Replica implements LocalCopy {
         ClusterState state = around.metadata().state();
         boolean proposes = !extendingMapping;
         long mostPending = Math.min(isFull() ? Long.MAX_VALUE : mostPendingBytes(), memory.mostPendingBytes());
-        step(workers.apply(), () -> applier.limitPending(mostPending).apply(state, works, proposes), progress -> {
+        Round round = gets.beginRound(works);
+        step(workers.apply(), () -> applier.limitPending(mostPending).apply(state, round, proposes), progress -> {
+            gets.endRound();
             applying = false;
             boolean moved = !Arrays.equals(applied, progress.positions());
             applied = progress.positions();
@@ -307,18 +312,15 @@ public final class Replica implements LocalCopy {
     }
 
     public CompletableFuture<IndexerMessages.Found> get(IndexerMessages.GetDocument get) {
-        if (queuedGets >= MAX_QUEUED_GETS) {
-            throw new Failure(Failure.Kind.OVERLOADED, "too many gets are queued");
-        }
         int slot = slotOf(get.shard());
         if (applied[slot] < get.tail()) {
             around.log().hurry(get.shard());
         }
-        queuedGets++;
-        return waiters.until(() -> applied[slot] >= get.tail())
-                .thenCompose(reached ->
-                        run(workers.apply(), () -> applier.get(around.metadata().state(), slot, get.index(), get.id())))
-                .whenComplete((found, error) -> queuedGets--);
+        return gets.add(slot, get.tail(), get.id(), () -> {
+            IndexerMessages.Found found = applier.get(around.metadata().state(), slot, get.index(), get.id());
+            guard.requireUndamaged();
+            return found;
+        });
     }
 
     /** The outcomes at these positions of this partition's shards, once they have been applied. */

@@ -1,0 +1,100 @@
+package dev.shardlog.indexer.apply;
+
+import dev.shardlog.query.messages.IndexerMessages.Found;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's unanswered gets, on the loop. A running {@link Round} answers them between its writes. One that no round has
+ * answered takes a turn of its own on the apply worker.
+ */
+public final class WaitingGets {
+    private static final int MOST_GETS = 4096;
+
+    private final Loop loop;
+    private final Waiters waiters;
+    private final Feeds feeds;
+    private final IntToLongFunction applied;
+    private final Function<Callable<Found>, CompletableFuture<Found>> worker;
+
+    /** Those for which the log is being read. */
+    private final Set<Get> unread = new LinkedHashSet<>();
+
+    private final Set<Get> offered = new LinkedHashSet<>();
+    private @Nullable Round running;
+
+    /** @param applied a slot's position when the last round ended */
+    public WaitingGets(
+            Loop loop,
+            Waiters waiters,
+            Feeds feeds,
+            IntToLongFunction applied,
+            Function<Callable<Found>, CompletableFuture<Found>> worker) {
+        this.loop = loop;
+        this.waiters = waiters;
+        this.feeds = feeds;
+        this.applied = applied;
+        this.worker = worker;
+    }
+
+    /** Runs {@code reader} on the apply worker, once every write to this id below {@code tail} has been applied. */
+    public CompletableFuture<Found> add(int slot, long tail, String id, IOSupplier<Found> reader) {
+        if (unread.size() + offered.size() >= MOST_GETS) {
+            throw new Failure(Failure.Kind.OVERLOADED, "too many gets are queued");
+        }
+        CompletableFuture<Found> result = new CompletableFuture<>();
+        Get get = new Get(slot, tail, id, reader, found -> loop.execute(() -> result.complete(found)));
+        if (!offer(get)) {
+            unread.add(get);
+        }
+        loop.after(result, () -> {
+            unread.remove(get);
+            offered.remove(get);
+        });
+        loop.when(
+                waiters.until(() -> result.isDone() || applied.applyAsLong(slot) >= tail)
+                        .thenCompose(reached -> result.isDone() ? result : worker.apply(get::read)),
+                result::complete,
+                result::completeExceptionally);
+        return result;
+    }
+
+    /** Call when more of the log has been read, or applied. */
+    public void update() {
+        unread.removeIf(this::offer);
+    }
+
+    private boolean offer(Get get) {
+        List<Preview> unapplied =
+                applied.applyAsLong(get.slot) >= get.tail ? List.of() : feeds.upTo(get.slot, get.tail);
+        if (unapplied == null) {
+            return false;
+        }
+        offered.add(get.behind(unapplied));
+        if (running != null) {
+            running.offer(get);
+        }
+        return true;
+    }
+
+    /** A round that knows of these gets, and of those that come before {@link #endRound}. */
+    public Round beginRound(List<Applier.Work> works) {
+        Round round = new Round(works);
+        offered.forEach(round::offer);
+        running = round;
+        return round;
+    }
+
+    public void endRound() {
+        running = null;
+    }
+}
