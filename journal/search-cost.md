@@ -30,4 +30,53 @@ By arithmetic, a whole image of the descriptions would also take over 1 GB a par
 
 ## Figures
 
-By `PartitionBench` at 0.625 million products, on a busy host, the first four changes took the mix from 2,160 to 1,478 µs.
+Processor time in µs, survey included, by `PartitionBench` with 5,000 searches a second, under G1, on Lucene's postings, and without a gateway. The old engine is fac3efa6, and the new one is that with these changes.
+The host was overloaded: the old engine took about twice as long as above, and one build varied by up to 30% between runs. Each run timed only 2 to 4 s of the scenario.
+
+| 1.56 million products, in turn | Mix | text | facets | filter | sorted | Garbage, KB |
+|---|---|---|---|---|---|---|
+| Old | 4,162; 3,459 | 2,310; 1,885 | 15,055; 12,537 | 1,656; 1,431 | 1,514; 1,255 | 495; 448 |
+| New | 2,474; 2,331 | 1,702; 1,675 | 7,474; 6,776 | 1,300; 1,224 | 1,123; 1,138 | 305; 317 |
+
+That is 1.5 to 1.7 times, or **1,230 to 1,390 µs on the budget's scale. The budget of 650 is missed,** and so is the prototype's 850.
+
+Each change was timed on top of those before it, at 0.625 million products.
+
+| Change | Mix | text | facets | Garbage, KB |
+|---|---|---|---|---|
+| None | 2,071 | 1,488 | 6,669 | 351 |
+| One row for all segments | 1,845 | 1,200 | 6,110 | 348 |
+| Borrowed arrays, one dictionary | 1,930 | 1,268 | 6,449 | 265 |
+| Remembered buckets. The host was a third slower in this run, as `text` shows, so facets gained about a quarter | 2,217 | 1,701 | 6,623 | 213 |
+| Sketches | 1,504 | 1,240 | 4,013 | 215 |
+| Norms, bounds and vector loops, run beside the row above | 1,375 to 1,343 | 1,136 to 1,085 | No change | |
+
+| Other shapes, both engines at once on the same cores | Old | New |
+|---|---|---|
+| `multi_match` of two fields at 75%, in stock, with facets | 14,313 | 7,141 |
+| `and` | 1,179 | 1,132 |
+| Fuzzy words | 52,587 | 50,159 |
+| A phrase in descriptions | 3,487 | 3,681 |
+
+On separate cores, the last three were 12 to 37% slower with the new engine, and applying was 54% slower in that run too. Applying also cost more in most other runs of the last build at this size, and less in both at the larger one.
+The likely cause is whether one large merge is installed within the timed seconds, but that was not shown. Facets of several values, thousands of fields and a real catalog were not timed.
+
+## Wrong guesses
+
+- Norms beside the postings were the prototype's first idea, and gained 4% of a text search. Peaks had already ruled out most documents.
+- A quarter less garbage, and one dictionary for all segments, gained nothing that the searching thread could measure. The collector's share was not timed.
+- Gathering and counting in one loop gained at most 2%, within the noise, and was left out.
+
+## The roofline, and what is next
+
+A faceted search matches about 106,000 documents, and so touches most lines of three arrays that have 8 bytes a document together, where they had 14. That is about 10 MB, or 1 ms at 10 GB/s, and 170 µs of the mix.
+The rest of the mix reads under 1 MB. So memory allows about 300 µs, and the profile is now flat:
+
+| Share | Step | Next |
+|---|---|---|
+| 33% | Facets | Count a histogram by grade, and map grades once. Narrower codes for common brands |
+| 18% | Ruling out, scoring and ranking | Note the documents with two terms while matching, and not in a second pass over the bitsets |
+| 12% | The survey, of which 40% loads terms of new segments | Statistics that the gateway keeps |
+| 9% | Filters on columns | The most selective first, and sure grades kept without reading their values |
+| 8% | Two sources | Far more where there are few partitions. Mapping the file was not tried |
+| 7% | Opening matchers and translating | Fewer small segments |
