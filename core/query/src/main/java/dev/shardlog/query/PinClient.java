@@ -2,13 +2,17 @@ package dev.shardlog.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.query.model.TimeSpan;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.ReplicaSelector;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Request;
@@ -28,6 +32,18 @@ final class PinClient {
 
     /** A pin, for one request. */
     record Pin(PinId id, PinMessages.Lease lease, PinMessages.Memo memo, PinMessages.Cursor cursor) {
+        /** Their fields are as they were when it was opened, so that a sort value means the same on every page. */
+        List<Mapping> mappings(Access access, ClusterState state) {
+            List<Mapping> latest = access.mappings.requireAll(
+                    state, memo.indexes().stream().map(Names::nameOf).toList());
+            if (!latest.stream().map(Mapping::index).toList().equals(memo.indexes())) {
+                throw PinMessages.missing();
+            }
+            return latest.stream()
+                    .map(mapping -> Mappings.typedAsOf(state, mapping, memo.version()))
+                    .toList();
+        }
+
         List<Scatter.Group> groups() {
             return memo.holders().stream()
                     .map(holder -> new Scatter.Group(List.of(holder.indexer()), holder.targets()))
@@ -82,8 +98,7 @@ final class PinClient {
                                                             again -> new PinMessages.Open(
                                                                     token, key, group.targets(), indexes, again)))
                                                     .toList())
-                                            .thenApply(holders -> new PinMessages.Memo(
-                                                    indexes, holders, access.metadata.nowMicros() / 1000, search));
+                                            .thenCompose(holders -> memoOf(mappings, holders, search));
                                 }))
                         .exceptionally(error -> {
                             Failure failure = Failure.of(error);
@@ -92,6 +107,32 @@ final class PinClient {
                                     : failure;
                         })
                         .thenCompose(memo -> confirm(token, new PinMessages.Lease(key, keepMillis), memo)));
+    }
+
+    private CompletableFuture<PinMessages.Memo> memoOf(
+            List<Mapping> mappings, List<PinMessages.Holder> holders, byte[] search) {
+        return access.confirmed()
+                .thenApply(state -> new PinMessages.Memo(
+                        mappings.stream().map(Mapping::index).toList(),
+                        state.version(),
+                        analysesOf(mappings),
+                        holders,
+                        access.metadata.nowMicros() / 1000,
+                        search));
+    }
+
+    private static List<Integer> analysesOf(List<Mapping> mappings) {
+        return mappings.stream().map(mapping -> mapping.analyses().checksum()).toList();
+    }
+
+    /** Fails if a search that has just ended may have used other analysers than the pin was opened with. */
+    CompletableFuture<Done> requireSameAnalyses(Pin pin) {
+        return access.confirmed().thenApply(state -> {
+            if (!analysesOf(pin.mappings(access, state)).equals(pin.memo().analyses())) {
+                throw PinMessages.missing("the index's analysers have changed since the scroll was opened");
+            }
+            return Done.DONE;
+        });
     }
 
     private CompletableFuture<Pin> confirm(String token, PinMessages.Lease lease, PinMessages.Memo memo) {

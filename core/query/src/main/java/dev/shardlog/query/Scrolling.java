@@ -7,6 +7,8 @@ import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.queries.MatchAll;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.util.List;
@@ -72,6 +74,8 @@ public final class Scrolling {
         private final PinMessages.Cursor before;
         private final long attempt = loop.random().nextLong();
         private PinMessages.Cursor after;
+        /** If so, its hits and their order owe nothing to analysers. */
+        private boolean matchesAll;
 
         Page(PinClient.Pin pin) {
             this.pin = pin;
@@ -82,6 +86,8 @@ public final class Scrolling {
         CompletableFuture<JsonReply> run(SearchParameters parameters) {
             return searching
                     .searchPinned(pin, parameters, pin.memo().search(), this::adapt)
+                    .thenCompose(
+                            reply -> (matchesAll ? Done.now() : pins.requireSameAnalyses(pin)).thenApply(same -> reply))
                     .thenCompose(reply -> pins.askHome(
                                     pin.id(),
                                     new PinMessages.Advance(
@@ -98,6 +104,8 @@ public final class Scrolling {
         }
 
         private SearchRequest adapt(SearchRequest request) {
+            matchesAll = request.search().scopes().stream()
+                    .allMatch(scope -> scope.query() instanceof MatchAll && scope.postFilter() == null);
             Search search =
                     before.pages() == 0 ? request.search() : request.search().withAggregations(List.of());
             return new SearchRequest(

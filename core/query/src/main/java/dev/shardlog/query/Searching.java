@@ -10,7 +10,6 @@ import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.SpareBuckets;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
-import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.plan.SearchPlan;
@@ -267,16 +266,9 @@ public final class Searching {
         }
 
         private CompletableFuture<List<Mapping>> resolve(ClusterState state) {
-            if (pin == null) {
-                return parameters.resolve(access, state, names);
-            }
-            List<String> scopes = pin.memo().indexes();
-            List<Mapping> indexes = access.mappings.requireAll(
-                    state, scopes.stream().map(Names::nameOf).toList());
-            if (!indexes.stream().map(Mapping::index).toList().equals(scopes)) {
-                throw PinMessages.missing();
-            }
-            return completedFuture(indexes);
+            return pin == null
+                    ? parameters.resolve(access, state, names)
+                    : completedFuture(pin.mappings(access, state));
         }
 
         private @Nullable Guess guess(ClusterState known) {

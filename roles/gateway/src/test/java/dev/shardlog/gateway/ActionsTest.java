@@ -212,6 +212,12 @@ class ActionsTest {
         assertLoggedInTwoParts(LARGE_ACTION, 500);
     }
 
+    @Test
+    void aBulkOfFiveHundredLargeUpsertsIsTaken() {
+        assertLoggedInTwoParts(
+                "{'update':{'_id':'a'}}\n{'doc':{},'upsert':{'text':'" + "x".repeat(40_000) + "'}}\n", 500);
+    }
+
     private void assertLoggedInTwoParts(String action, int count) {
         served.change(cluster -> cluster.tellsOutcomes = true);
         served.send("PUT", "/things", "{}");

@@ -70,10 +70,48 @@ class ScrollTest {
             // A scroll has sort values of its own for this, and may order the indexes of one id otherwise.
             Stream.concat(hits.stream(), whole.get("hits").valueStream())
                     .forEach(hit -> ((ObjectNode) hit).remove("sort"));
-            assertThat(hits).containsExactlyInAnyOrderElementsOf(whole.get("hits"));
+            assertThat(hits).isNotEmpty().containsExactlyInAnyOrderElementsOf(whole.get("hits"));
+            assertThat(hits)
+                    .map(hit -> hit.get("_id"))
+                    .isEqualTo(whole.get("hits").findValues("_id"));
         } else {
             assertThat(hits).isNotEmpty().containsExactlyElementsOf(whole.get("hits"));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'weight':'asc'}", "{'weight':'desc'}", "{'later':{'unmapped_type':'long'}}"})
+    void pagesJoinUpAfterTheFieldThatSortsThemGetsItsFirstFraction(String sort) {
+        IntStream.range(0, PRODUCTS).forEach(n -> rig.append(Write.set("shop", "" + n, "{\"weight\":" + n + "}")));
+        rig.refresh("shop");
+        JsonNode whole = start("{'size':1000,'sort':" + sort + "}").at("/hits/hits");
+        JsonNode page = start("{'size':100,'sort':" + sort + "}");
+
+        rig.append(Write.upsert("shop", "new", "{\"weight\":0.5,\"later\":0.5}"));
+        rig.refresh("shop");
+
+        List<JsonNode> hits = new ArrayList<>();
+        for (; !page.at("/hits/hits").isEmpty(); page = next(page, "")) {
+            page.at("/hits/hits").forEach(hits::add);
+        }
+        assertThat(hits).hasSize(2 * PRODUCTS).containsExactlyElementsOf(whole);
+    }
+
+    @Test
+    void aChangeOfAnalysersEndsOnlyScrollsWithAQuery() {
+        JsonNode all = start("{}");
+        JsonNode some = start("{'query':{'match':{'title':'oak desks'}}}");
+        configure("{'refresh_interval':'5s'}");
+        assertThat(next(some, "").at("/hits/hits")).hasSize(10);
+
+        configure("{'analysis.analyzer.default_search.type':'english'}");
+
+        assertMissing(some, "");
+        assertThat(next(all, "").at("/hits/hits")).hasSize(10);
+    }
+
+    private void configure(String settings) {
+        rig.await(rig.indexes.configure("shop", settings.replace('\'', '"').getBytes(UTF_8)));
     }
 
     @Test

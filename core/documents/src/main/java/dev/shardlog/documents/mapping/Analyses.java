@@ -3,6 +3,7 @@ package dev.shardlog.documents.mapping;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,12 @@ public final class Analyses {
     public List<Analysis> defined() {
         return Stream.concat(analyzers.values().stream(), normalizers.values().stream())
                 .toList();
+    }
+
+    /** It is the same on every node, and changes with any analyser. */
+    public int checksum() {
+        byte[] json = Json.write(settings);
+        return Bytes.crc32c(json, 0, json.length);
     }
 
     long recipeChars() {

@@ -47,13 +47,12 @@ public final class IndexSettings {
     }
 
     private static void set(String given, JsonNode value, NavigableMap<String, JsonNode> all) {
-        if (given.length() > MOST_KEY_CHARS
-                || given.split("\\.", -1).length > MOST_KEY_PARTS
-                || all.size() > MOST_KEYS) {
+        // The limits leave out the prefix, so that what passed them passes again in its stored form.
+        String name = given.startsWith(PREFIX) ? given.substring(PREFIX.length()) : given;
+        if (name.length() > MOST_KEY_CHARS || name.split("\\.", -1).length > MOST_KEY_PARTS || all.size() > MOST_KEYS) {
             throw Failure.invalid("an index may have " + MOST_KEYS + " settings, whose names have " + MOST_KEY_CHARS
                     + " characters in " + MOST_KEY_PARTS + " parts");
         }
-        String name = given.startsWith(PREFIX) ? given.substring(PREFIX.length()) : given;
         if (value.isObject()) {
             value.forEachEntry((part, inner) -> set(given + "." + part, inner, all));
         } else if (value.isNull()) {

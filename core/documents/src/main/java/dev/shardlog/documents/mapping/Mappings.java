@@ -97,6 +97,27 @@ public final class Mappings {
         return own > 0 ? own : state.versionOf(fieldPrefix(index) + Mapping.parentOf(path));
     }
 
+    /**
+     * A mapping with the fields that it had at a version no later than this state's, and with the types that they had then. It
+     * describes a view that is no newer, and does so alike at any later time.
+     */
+    public static Mapping typedAsOf(ClusterState state, Mapping mapping, long version) {
+        if (mapping.version() <= version) {
+            return mapping;
+        }
+        Map<String, Field> fields = new HashMap<>();
+        mapping.fields().forEach((path, field) -> {
+            String key = fieldPrefix(mapping.index()) + path;
+            Stored stored = state.values().get(key);
+            if (stored != null && stored.version() <= version) {
+                long widened = state.versionOf(key + WIDENED);
+                boolean same = !field.dynamicNumber() || (widened > 0 && widened <= version);
+                fields.put(path, same ? field : StoredField.decode(stored.bytes()));
+            }
+        });
+        return new Mapping(mapping.index(), mapping.version(), fields, mapping.definition());
+    }
+
     /** Tells of a drop in the log, which a replica may read before it hears from the metadata. */
     public void noteDrop(String name, int generation) {
         dropped.merge(name, generation, Math::max);

@@ -182,6 +182,21 @@ class DeclarationsTest {
     }
 
     @Test
+    void aTemplateWhoseSettingsAreAtTheirLimitsCreatesItsIndex() {
+        JsonNode template = json("{'index_patterns':'*','settings':{'analysis.filter.a.b.c.d.e.type':'stop','max_"
+                + "x".repeat(252) + "':1}}");
+        Declaration checked = IndexTemplates.LEGACY.check(template);
+        shard.state = shard.state.apply(IndexTemplates.LEGACY.put(shard.state, "all", template, false));
+
+        shard.state = shard.state.apply(new Creations(shard.state).command(List.of("shop")));
+
+        assertThat(shard.mapping().definition())
+                .usingRecursiveComparison()
+                .comparingOnlyFields("stored")
+                .isEqualTo(checked.definition());
+    }
+
+    @Test
     void theEnglishAnalyserOfEarlierReleasesKeepsItsMeaning() {
         byte[] stored = Wire.encode(Map.of(
                 "type",

@@ -27,6 +27,7 @@ import org.apache.lucene.analysis.ngram.NGramTokenFilter;
 import org.apache.lucene.analysis.reverse.ReverseStringFilter;
 import org.apache.lucene.analysis.shingle.ShingleFilter;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.util.ElisionFilter;
 
@@ -151,12 +152,43 @@ final class TokenFilters {
                     "[token_separator] and [filler_token] may have at most " + LONGEST_SEPARATOR + " characters");
         }
         ShingleFilter filter = new ShingleFilter(
-                in, part.count("min_shingle_size", 2), part.count("max_shingle_size", 2, LONGEST_SHINGLE));
+                new LateEnds(in),
+                part.count("min_shingle_size", 2),
+                part.count("max_shingle_size", 2, LONGEST_SHINGLE));
         filter.setOutputUnigrams(part.flag("output_unigrams", true));
         filter.setOutputUnigramsIfNoShingles(part.flag("output_unigrams_if_no_shingles", false));
         filter.setTokenSeparator(separator);
         filter.setFillerToken(filler);
         return filter;
+    }
+
+    /**
+     * Lets no word end before an earlier one starts, as the parts of a word's second form would. A shingle runs from its first
+     * word's start to its last word's end, and Lucene throws if that is backward.
+     */
+    private static final class LateEnds extends TokenFilter {
+        private final OffsetAttribute place = addAttribute(OffsetAttribute.class);
+        private int latestStart;
+
+        LateEnds(TokenStream input) {
+            super(input);
+        }
+
+        @Override
+        public boolean incrementToken() throws IOException {
+            if (!input.incrementToken()) {
+                return false;
+            }
+            latestStart = Math.max(latestStart, place.startOffset());
+            place.setOffset(place.startOffset(), Math.max(latestStart, place.endOffset()));
+            return true;
+        }
+
+        @Override
+        public void reset() throws IOException {
+            super.reset();
+            latestStart = 0;
+        }
     }
 
     private static final class Respelled extends TokenFilter {

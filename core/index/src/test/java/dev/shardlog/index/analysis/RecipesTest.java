@@ -121,6 +121,14 @@ class RecipesTest {
     }
 
     @Test
+    void shinglesAreMadeOfWordsWhoseOffsetsGoBack() throws IOException {
+        String filters = "{'type':'asciifolding','preserve_original':true},'word_delimiter','shingle'";
+        assertThat(words("{'tokenizer':'whitespace','filter':[" + filters + "]}", "crème-brûlée set"))
+                .map(Analyzers.Word::text)
+                .contains("creme brulee", "crème brûlée", "brûlée set");
+    }
+
+    @Test
     void aRuleOfThousandsOfSynonymsIsRefusedBeforeItsPairsAreMade() {
         String rule = IntStream.range(0, 50_000).mapToObj(n -> "w" + n).collect(Collectors.joining(","));
         assertThatThrownBy(() ->

@@ -33,9 +33,17 @@ public final class PinMessages {
 
     /**
      * @param indexes their scopes
+     * @param version of the metadata, which had every field of the views by then
+     * @param analyses for each index, the checksum of its analysers when the pin was opened
      * @param search a scroll's, as JSON
      */
-    public record Memo(List<String> indexes, List<Holder> holders, long createdMillis, byte[] search) {}
+    public record Memo(
+            List<String> indexes,
+            long version,
+            List<Integer> analyses,
+            List<Holder> holders,
+            long createdMillis,
+            byte[] search) {}
 
     /**
      * How far a scroll has come.
@@ -67,10 +75,12 @@ public final class PinMessages {
     public record Listed(String key, String home, long createdMillis, long keepMillis) {}
 
     public static Failure missing() {
-        return new Failure(
-                        Failure.Kind.NOT_FOUND,
-                        "No search context found: the scroll or point in time has expired, was closed, outgrew its limits,"
-                                + " or was on an indexer that has restarted or given up its partition")
+        return missing("the scroll or point in time has expired, was closed, outgrew its limits,"
+                + " or was on an indexer that has restarted or given up its partition");
+    }
+
+    public static Failure missing(String reason) {
+        return new Failure(Failure.Kind.NOT_FOUND, "No search context found: " + reason)
                 .as("search_context_missing_exception");
     }
 }

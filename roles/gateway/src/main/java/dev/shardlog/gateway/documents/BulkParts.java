@@ -10,7 +10,7 @@ import java.util.function.Function;
 
 /** Logs a bulk that is too large for one request to the log, a part at a time and in order. */
 final class BulkParts {
-    /** At least what a write's header, its conditions and a generated id take. */
+    /** At least what a write's header, its conditions without an upsert, and a generated id take. */
     private static final int OVERHEAD_BYTES = 96;
 
     private static final int MOST_BYTES_OF_CHAR = 3;
@@ -55,7 +55,11 @@ final class BulkParts {
         for (int count = 0; count < most; count++) {
             Item item = items.get(count);
             long chars = (long) item.action.name().length() + (item.id == null ? 0 : item.id.length());
-            bytes += item.action.doc().length + MOST_BYTES_OF_CHAR * chars + OVERHEAD_BYTES;
+            byte[] upsert = item.action.conditions().upsert();
+            bytes += item.action.doc().length
+                    + (upsert == null ? 0 : upsert.length)
+                    + MOST_BYTES_OF_CHAR * chars
+                    + OVERHEAD_BYTES;
             if (bytes > Limits.REQUEST_BYTES && count > 0) {
                 return count;
             }
