@@ -23,6 +23,7 @@ A tester (a model) read the code, and tried the likeliest faults on real process
 | `OddInput` | It has more kinds of search, so each older kind is drawn less often |
 | `LateRequestsTest` | As strict for orders. Writes by query are exempt, as document writes are, so a late `_delete_by_query` is within [loss-1](bugs/loss-1.md) |
 | `RequestsTest`, `ActionsTest`, `RoutingTest` | As strict: each refusal that became a feature gave way to another |
+| `HttpApiTest` | As strict: the first version may be 1 or 2, but each read raises it, so a resend that read it again still fails |
 | `HealthTest`, `PlansTest`, and the rest | As strict: new fields, set-up or signatures |
 
 ## Not tried
