@@ -73,6 +73,7 @@ A prototype with 14 had measured 3.0 rewrites against 5.3, and 31 segments again
 
 The third row was built ("Merge five segments at a time, and leave the large ones") and taken out in the next commit. At 0.6 million products it took a search from 1,535 to 1,497 µs, and merges from 0.14 to 0.22 cores; at 1.5 million,
 merges from 0.35 to 0.44. That pays from about 2,400 searches a second for each copy, saves a tenth of a core at the peak's 5,000, and costs every bulk load.
+It also failed three tests, which were not traced: two in `MergeRulesTest` and `IndexStoreTest`, and `IndexerMemoryTest`, which held 19.2 MB against its 17.8.
 
 ## Wrong guesses
 
