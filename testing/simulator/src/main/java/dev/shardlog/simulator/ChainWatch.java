@@ -16,6 +16,9 @@ public final class ChainWatch implements Consumer<ClusterState> {
     /** A recovery may join the same writes from other segments. */
     private record Linked(int timeline, SegmentId id) {}
 
+    private record Rebuilt(int timeline, int shard) {}
+
+    private final Map<Rebuilt, Long> rebuiltHeads = new HashMap<>();
     private final Map<Long, ClusterState> byVersion = new HashMap<>();
     private final Map<SegmentId, String> backends = new HashMap<>();
     private final Map<SegmentId, SegmentId> originals = new HashMap<>();
@@ -39,9 +42,10 @@ public final class ChainWatch implements Consumer<ClusterState> {
             return;
         }
         int timeline = TimelineJump.timelineOf(state.version());
-        // A recovered consumer may have passed more than the metadata says. It notices by itself if it is robbed.
+        // A recovered consumer may have passed more than the metadata says, so the head that a rebuild finds is excused.
+        long rebuiltHead = timeline == 0 ? 0 : rebuiltHeads.merge(new Rebuilt(timeline, shard), chain.head(), Math::min);
         History.check(
-                timeline > 0 || chain.head() <= state.needed(shard),
+                chain.head() <= Math.max(rebuiltHead, state.needed(shard)),
                 "cleanup waits for every consumer",
                 shard,
                 chain.head());
