@@ -42,8 +42,10 @@ public final class ChainWatch implements Consumer<ClusterState> {
             return;
         }
         int timeline = TimelineJump.timelineOf(state.version());
-        // A recovered consumer may have passed more than the metadata says, so the head that a rebuild finds is excused.
-        long rebuiltHead = timeline == 0 ? 0 : rebuiltHeads.merge(new Rebuilt(timeline, shard), chain.head(), Math::min);
+        // A recovered consumer may have passed more than the metadata says, so the head that a rebuild finds is
+        // excused.
+        long rebuiltHead =
+                timeline == 0 ? 0 : rebuiltHeads.merge(new Rebuilt(timeline, shard), chain.head(), Math::min);
         History.check(
                 chain.head() <= Math.max(rebuiltHead, state.needed(shard)),
                 "cleanup waits for every consumer",

@@ -1,9 +1,11 @@
 package dev.shardlog.simulator;
 
 import dev.shardlog.archive.Archive;
+import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.recovery.ClusterRecovery;
 import dev.shardlog.recovery.Declarations;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
@@ -109,7 +111,9 @@ final class Disasters {
         cluster.keepOff(cluster.names(Role.METADATA));
         pass(random.nextBoolean() ? 1 : 3000);
         StoppedCluster stopped = stopAllBut(unreached);
+        Map<String, SimDisk> latest = new TreeMap<>();
         old.forEach((member, copy) -> {
+            latest.put(member, stopped.disk(member));
             switch (random.nextInt(5)) {
                 case 0 -> stage.tell("keep " + member);
                 case 1, 2 -> {
@@ -131,10 +135,25 @@ final class Disasters {
         }
         stage.tell("wipe " + wiped);
         wiped.forEach(stopped::wipe);
-        recover(stopped, new Declarations(Set.of(), Set.of(), losesBrokers));
+        recoverOrBringBack(stopped, new Declarations(Set.of(), Set.of(), losesBrokers), latest);
         unreached.forEach(this::restartOnceItNotices);
         stopped.start();
         clients.reconnect();
+    }
+
+    /** Only the members' disks have what the archive owes. If {@code recover} asks for them, they must make up for it. */
+    private void recoverOrBringBack(StoppedCluster stopped, Declarations declared, Map<String, SimDisk> latest) {
+        try {
+            recover(stopped, declared);
+        } catch (Failure refusal) {
+            if (!ArchiveState.isInDebt(cluster.state())
+                    || !refusal.getMessage().contains("while the archive could not be written")) {
+                throw refusal;
+            }
+            stage.tell("bring back the members' disks, for a debt");
+            latest.forEach(stopped::replaceDisk);
+            recover(stopped, declared);
+        }
     }
 
     private void restartOnceItNotices(String name) {
