@@ -17,7 +17,7 @@ The gap after `declare-lost` was only read: with three brokers, the shard waits 
 
 | Test | What it no longer checks |
 |---|---|
-| `ChainWatch`, "cleanup waits for every consumer" | Anything after a recovery. Only the head that the rebuild finds needs the excuse |
+| `ChainWatch`, "cleanup waits for every consumer" | The head that a rebuild finds. It had excused anything after a recovery |
 | `MemberChanges.finishOnceBack`, and hang-4's test with a quota of 0 | [An earlier check](check-of-names-eras-and-moves.md) has both, and this one agrees |
 | `History`'s labels and `ChainWatch`'s ends of segments | That they stay the same across a recovery. The manual allows the change |
 
@@ -27,9 +27,16 @@ The gap after `declare-lost` was only read: with three brokers, the shard waits 
 `RecoverTest`'s ports of the five cases of old metadata demand more than the originals. But their archive is current, so they rebuild no unknown segment and lose no deletion or field.
 The simulator's disasters check indexes' contents only where no gap arises, which hid loss-50.
 
-## Leads, from reading only
+## Four leads from reading, tried in the simulator
 
-- A backend or brokers that were added during an outage of the bucket are not surveyed. If a shard's last writes went only there, their positions may be given again, since a lost debt leaves no gap.
-- Old copies of two brokers' disks count as present. After a fallback that the archive lacks, `recover` would report no loss and leave no gap.
-- Without an accepted loss, a hole that is older than the retention passes for cleanup, even if a consumer has not passed it. Sound segments before it are then given up.
-- A saved `node.yaml` from before `move-bucket` leads `recover` to the old bucket's archive.
+| Lead | Verdict |
+|---|---|
+| A backend or brokers that were added during an outage of the bucket are not surveyed | Real. Fixed for an object log ([loss-52](bugs/loss-52.md)), and open for brokers ([loss-53](bugs/loss-53.md)) |
+| Old copies of two brokers' disks count as present | Real and open, beyond the faults that are survived: [loss-54](bugs/loss-54.md) |
+| A hole that is older than the retention passes for cleanup, although a consumer has not passed it | Not on objects, where a segment that the archive has as ended stays in the chain. Real and open on brokers, with two old disks: [loss-55](bugs/loss-55.md) |
+| A saved `node.yaml` leads `recover` to the bucket from before `move-bucket` | Nodes' disks expose it. With none left there is still a gap, but the list of losses says too little: [loss-56](bugs/loss-56.md), open |
+
+## A seed whose trial was wrong
+
+Seed 2,000,000,046 destroyed the metadata 0.3 s after a brown-out of the bucket, with a debt still open. `recover` refused, as the manual says, and the trial took any refusal for a failure.
+It now allows that one refusal, and only if the last state was in debt. It then brings the members' disks back, and still demands that nothing is lost.

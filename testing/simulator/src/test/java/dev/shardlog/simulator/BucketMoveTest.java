@@ -13,7 +13,9 @@ import dev.shardlog.metadata.move.BucketMove;
 import dev.shardlog.objectlog.catalog.BucketFreeze;
 import dev.shardlog.objectlog.catalog.CopyAudit;
 import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.recovery.Declarations;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.lang.reflect.Proxy;
@@ -21,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -101,6 +104,34 @@ class BucketMoveTest {
         scene.world.await(moveTo(fresh));
         assertThat(fresh.objects()).as("after a repeat").doesNotContainKey("log/stale");
         assertThatThrownBy(() -> scene.world.await(moveTo(old))).hasMessageContaining("neither bucket");
+    }
+
+    @Test
+    void nodesExposeARecoveryFromTheOldBucket() {
+        assertThat(lossesOfARecoveryFromTheOldBucket(Role.METADATA))
+                .contains("lacks the end of the metadata's archive");
+    }
+
+    @Test
+    @KnownBug(id = "loss-56", failsWith = "the losses that are listed")
+    void aRecoveryFromTheOldBucketAloneSaysThatItIsOld() {
+        assertThat(lossesOfARecoveryFromTheOldBucket(Role.values()))
+                .as("the losses that are listed")
+                .contains("bucket");
+    }
+
+    private String lossesOfARecoveryFromTheOldBucket(Role... wiped) {
+        scene.call(0).await();
+        scene.world.await(moveTo(fresh));
+        restartOnTheNewBucket();
+        scene.runMillis(3000);
+        scene.cluster.awaitGreen();
+        scene.call(0).await();
+        StoppedCluster stopped = new StoppedCluster(scene.cluster, scene.cluster.names());
+        scene.cluster.names(wiped).forEach(stopped::wipe);
+        var result = stopped.recover(new Declarations(Set.of(), Set.of(), true));
+        assertThat(result.gap()).isTrue();
+        return String.join("\n", result.losses());
     }
 
     @Test

@@ -8,18 +8,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.documents.mapping.Deletion;
 import dev.shardlog.log.Gap;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.recovery.Declarations;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,6 +177,114 @@ final class ClusterRecoveryTest {
     }
 
     @Test
+    void writesOnAnObjectLogThatTheArchiveNeverHeardOfLeaveAGap() {
+        assertThat(nextPositionAfterLosingABackendOf(Role.OBJECT_LOG)).isEqualTo(1 + Gap.AFTER_RECOVERY);
+    }
+
+    @Test
+    @KnownBug(id = "loss-53", failsWith = "the next position")
+    void writesOnBrokersThatTheArchiveNeverHeardOfKeepTheirPositions() {
+        assertThat(nextPositionAfterLosingABackendOf(Role.BROKER))
+                .as("the next position")
+                .isGreaterThan(1);
+    }
+
+    /** The backend is added while the archive stalls, and acknowledges position 1. */
+    private static long nextPositionAfterLosingABackendOf(Role role) {
+        Scene scene = written(BROKERS, 0);
+        SimBucket.Rule stalled =
+                scene.cluster.bucket().refuse(call -> call.key().startsWith(Archive.PREFIX));
+        List<String> added =
+                Stream.generate(() -> scene.cluster.add(role, "east")).limit(3).toList();
+        scene.runMillis(3000);
+        scene.switchTo("east");
+        assertThat(scene.call(0).await().position()).isEqualTo(1);
+        added.forEach(scene.cluster::turnOff);
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        stalled.lift();
+        stopped.recover(ANY_LOSS);
+        start(scene, stopped);
+        return scene.open(0).start();
+    }
+
+    @Test
+    @KnownBug(id = "loss-54", failsWith = "the next position")
+    void aFallbackThatOnlyTwoRewoundBrokersHadKeepsItsPositions() {
+        Scene scene = written(OBJECTS, 0);
+        Consumer<StoppedCluster> rewind = copyTwoBrokersAndKillTheThird(scene);
+        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
+        assertThat(scene.call(0).await().position()).isEqualTo(1);
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        rewind.accept(stopped);
+        outage.lift();
+        stopped.recover(ANY_LOSS);
+        start(scene, stopped);
+        assertThat(scene.open(0).start()).as("the next position").isGreaterThan(1);
+    }
+
+    @Test
+    @KnownBug(id = "loss-55", failsWith = "the head of the log")
+    void anOldSegmentThatTwoRewoundBrokersLackDoesNotPassForCleanedUp() {
+        Scene scene = withShortRetentionAndAConsumer(OBJECTS);
+        Consumer<StoppedCluster> rewind = copyTwoBrokersAndKillTheThird(scene);
+        writeAcrossSwitchesAndWait(scene, BROKERS, OBJECTS);
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        rewind.accept(stopped);
+        stopped.recover(ANY_LOSS);
+        stopped.start();
+        scene.clients.reconnect();
+        scene.runMillis(20_000);
+        assertThat(scene.shard(0).chain().head()).as("the head of the log").isZero();
+    }
+
+    /** Gives what puts the copies back. */
+    private static Consumer<StoppedCluster> copyTwoBrokersAndKillTheThird(Scene scene) {
+        scene.cluster.node("broker-3").kill();
+        Seen then = scene.cluster.storedBy("broker-1").seen();
+        Map<String, SimDisk> old = new TreeMap<>();
+        List.of("broker-1", "broker-2")
+                .forEach(name -> old.put(name, scene.cluster.node(name).disk().copy()));
+        return stopped -> old.forEach((name, disk) -> {
+            stopped.replaceDisk(name, disk);
+            scene.cluster.rewindSeenVersion(name, then);
+        });
+    }
+
+    private static Scene withShortRetentionAndAConsumer(String backend) {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 1, Duration.ofSeconds(5)), backend);
+        new Http(scene.cluster, "shop").await("PUT /_log/consumers/audit", "");
+        return scene;
+    }
+
+    private static void writeAcrossSwitchesAndWait(Scene scene, String... backends) {
+        for (String next : backends) {
+            scene.call(0).await();
+            scene.switchTo(next);
+        }
+        scene.call(0).await();
+        scene.runMillis(20_000);
+    }
+
+    @Test
+    void anOldSegmentThatTheBucketLacksDoesNotPassForCleanedUp() {
+        Scene scene = withShortRetentionAndAConsumer(BROKERS);
+        writeAcrossSwitchesAndWait(scene, OBJECTS, BROKERS);
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        SimBucket bucket = scene.cluster.bucket();
+        Map<String, byte[]> whole = new TreeMap<>(bucket.objects());
+        bucket.keys("log/").forEach(bucket::lose);
+        stopped.recover(NO_LOSS);
+        stopped.start();
+        scene.clients.reconnect();
+        scene.runMillis(20_000);
+        assertThat(scene.shard(0).chain().head()).isZero();
+
+        whole.forEach(bucket.objects()::putIfAbsent);
+        assertThat(scene.call(0).await().position()).isEqualTo(3);
+        assertThat(scene.shard(0).chain().head()).isZero();
+    }
+
+    @Test
     void aShardThatCannotFindItsWritesWaitsUntilTheirLossIsAccepted() {
         Scene scene = written(OBJECTS, 0);
         StoppedCluster stopped = losing(scene, Role.METADATA);
@@ -211,7 +325,7 @@ final class ClusterRecoveryTest {
         StoppedCluster stopped = losing(scene, Role.METADATA);
         outage.lift();
         assertRefuses(scene, stopped, NO_LOSS, "while the archive could not be written");
-        assertThat(stopped.recover(ANY_LOSS).gap()).isFalse();
+        assertThat(stopped.recover(ANY_LOSS).gap()).isTrue();
     }
 
     @Test

@@ -75,8 +75,10 @@ record Assessment(
 
     /** The shards that may have given positions which no survivor knows of. */
     Set<Integer> shardsNeedingGap() {
-        boolean all =
-                !archived || !declared.cutOff().isEmpty() || !missingBrokers().isEmpty();
+        boolean all = !archived
+                || !declared.cutOff().isEmpty()
+                || !missingBrokers().isEmpty()
+                || !witnessesOfLostDebt().isEmpty();
         return Set.copyOf(all ? state.shardNumbers() : givenUpShards());
     }
 
@@ -115,16 +117,23 @@ record Assessment(
             lines.add("The bucket lacks the end of the metadata's archive, so any write, index, field, alias or token"
                     + " from after version " + state.version() + " may be missing.");
         }
-        List<String> ahead = nodes(name -> {
+        List<String> ahead = witnessesOfLostDebt();
+        if (!ahead.isEmpty()) {
+            lines.add("Indexes, fields, aliases, tokens, consumers, settings or object logs changed after version "
+                    + state.version()
+                    + " while the archive could not be written, as " + ahead.getFirst()
+                    + " has noted. Those changes are missing, and writes that relied on them may get other outcomes."
+                    + " Writes on an object log that was added then are missing too.");
+        }
+        return lines;
+    }
+
+    /** An added object log may have acknowledged writes on that debt, where no rebuild will look. */
+    private List<String> witnessesOfLostDebt() {
+        return nodes(name -> {
             NodeReport.Stored disk = reportOf(name).disk();
             return disk != null && disk.needed() > state.version();
         });
-        if (!ahead.isEmpty()) {
-            lines.add("Indexes, fields, aliases, tokens, consumers or settings changed after version " + state.version()
-                    + " while the archive could not be written, as " + ahead.getFirst()
-                    + " has noted. Those changes are missing, and writes that relied on them may get other outcomes.");
-        }
-        return lines;
     }
 
     /** Empty unless more than one is missing, since an acknowledged write is on two. */
