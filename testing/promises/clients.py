@@ -172,13 +172,46 @@ class Clients:
 
     def _search(self, index, refreshed_at, written=None):
         result = self.api.attempt("POST", f"/{index}/_search", {"size": 500})
+        return self._note_search(index, result, refreshed_at, written)
+
+    def search_unrefreshed(self, index, max_staleness_s):
+        """The answer must be as fresh as was asked, and as its header says."""
+        bound = {} if max_staleness_s is None else {"max_staleness": f"{max_staleness_s}s"}
+        result = self.api.attempt("POST", f"/{index}/_search{query_of(bound)}", {"size": 500})
+        age = int(result["lag_millis"]) / 1000 if result["status"] == 200 else 0
+        self._note_search(index, result, result["t0"] - (min(age, max_staleness_s) if bound else age), bound=bound)
+
+    def scroll(self, index):
+        """Its pages, from any nodes, are judged as one search that ended with the first of them."""
+        refresh = self.api.attempt("POST", f"/{index}/_refresh")
+        if refresh["status"] != 200:
+            return
+        body = {"size": 10, "sort": [random.choice(["_doc", "n", "u"])]}
+        first = page = self.api.attempt("POST", f"/{index}/_search?scroll=20s", body)
+        hits = []
+        while page["status"] == 200 and page["body"]["hits"]["hits"] and len(hits) <= KEYS[index]:
+            hits += page["body"]["hits"]["hits"]
+            time.sleep(0.1)
+            following = {"scroll_id": page["body"]["_scroll_id"], "scroll": "20s"}
+            for _ in range(5):
+                if (page := self.api.attempt("POST", "/_search/scroll", following))["status"] not in (NOT_SENT, 503):
+                    break
+        if "search_context_missing" not in (error_of(page) or ""):
+            self.note_status(page, 200, "true answers", "a page of a scroll")
+        if page["status"] == 200:
+            ids, total = [hit["_id"] for hit in hits], first["body"]["hits"]["total"]["value"]
+            held = len(ids) == len(set(ids)) == total
+            self.history.add("expect", held=held, promise="pages are right", what=f"a scroll of {total} gave {ids}")
+            self._note_search(index, first | {"body": {"hits": {"hits": hits}}}, refresh["t0"], scroll=body)
+
+    def _note_search(self, index, result, refreshed_at, written=None, **asked):
         hits = {hit["_id"]: hit["_source"] for hit in result["body"].get("hits", {}).get("hits", [])}
         return self.history.add(
             "search",
             index=index,
             refreshed_at=refreshed_at,
             written=written or {},
-            **brief(result, hits=hits),
+            **brief(result, hits=hits, **asked),
         )
 
     def read(self, reader, shard, start, wait="0s", limit=2000, registration=None):

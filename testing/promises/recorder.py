@@ -65,6 +65,7 @@ class Api:
             )
             reply = connection.getresponse()
             result["body"], result["status"] = json.loads(reply.read() or "{}"), reply.status
+            result["lag_millis"] = reply.getheader("Shardlog-Lag-Millis")
             connections[node.name] = process, connection
         except (OSError, http.client.HTTPException) as error:
             result["body"] = {"error": {"type": type(error).__name__}}

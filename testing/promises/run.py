@@ -48,6 +48,7 @@ SCENARIOS = {
         scenarios.damage,
         tier_scenarios.layouts,
         tier_scenarios.followers,
+        tier_scenarios.backlogs,
         log_scenarios.windows,
         log_scenarios.cut_writers,
         corruptions.sample,

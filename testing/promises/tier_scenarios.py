@@ -1,4 +1,4 @@
-"""Scenarios for the indexers: changes of the layout, and copies that follow a leader in their zone."""
+"""Scenarios for the indexers: changes of the layout, copies that follow a leader in their zone, and backlogs."""
 
 import faults
 from recorder import now
@@ -79,4 +79,24 @@ def followers(trial):
         if rng.random() < 0.5:
             trial.await_green(f"after {first} failed")
         trial.rest(1, 4)
+    trial.finish()
+
+
+def backlogs(trial):
+    """Both indexers fall behind bursts of writes, so that gets and searches meet writes that are not yet applied."""
+    rng = trial.random
+    cluster = trial.boot(indexer_zones=rng.choice([1, 2]))
+    trial.clients.start()
+    trial.clients.start_bursts()
+    trial.rest(8)
+    kinds = [faults.crash, faults.pause, faults.isolate]
+    for _ in rounds():
+        first, second = rng.sample(cluster.of("indexer"), 2)
+        with rng.choice([faults.slow_node, faults.pause])(trial, first):
+            with rng.choice([*kinds, faults.slow_node])(trial, second):
+                trial.rest(1, 5)
+        if rng.random() < 0.4:
+            with rng.choice(kinds)(trial, faults.any_node(trial, "writer")):
+                trial.rest(1, 3)
+        trial.rest(6, 12)
     trial.finish()

@@ -57,6 +57,8 @@ class Workload(Clients):
                 self._once_upgraded(self._aliased_appender()),
                 self._once_upgraded(self._rejection_lister()),
                 self._once_upgraded(self._owners()),
+                self._once_upgraded(self._own_reader()),
+                self._once_upgraded(self._scroller()),
             ]
         ):
             self.writers.append(self._spawn(job, self.stopping, slowness))
@@ -143,6 +145,13 @@ class Workload(Clients):
 
         return self._produce("b", lambda: [write() for _ in range(random.randint(1, 6))], 0.1)
 
+    def start_bursts(self):
+        def writes():
+            return [self._upsert(f"k{random.randrange(40, 5000)}") for _ in range(2000)]
+
+        for job in [self._produce("b", writes, 0.8)] + [self._own_reader() for _ in range(8)]:
+            self.writers.append(self._spawn(job, self.stopping))
+
     def _prober(self, shard, id_):
         self.history.add("probe", shard=shard, id=id_)
         return self._produce("p", lambda: [self._upsert(id_)], 0.1)
@@ -219,6 +228,28 @@ class Workload(Clients):
             self.search(random.choice(list(KEYS)))
             self.write_and_search(self.action("index", "d", f"k{random.randrange(KEYS['d'])}"))
             yield 0.3
+
+    def _own_reader(self):
+        """Reads at once what it has appended, since an append is answered before any replica has applied it."""
+        ids = []
+
+        def writes():
+            ids[:] = [f"k{n}" for n in random.sample(range(KEYS["a"]), 3)]
+            return [{"op": "upsert", "id": id_, "doc": {"u": next(self.unique), "n": 0}} for id_ in ids]
+
+        for rest in self._produce("a", writes, 0.03):
+            if (draw := random.random()) < 0.3:
+                self.get("a", ids[0])
+            elif draw < 0.6:
+                self.mget("a", ids)
+            else:
+                self.search_unrefreshed("a", random.choice([None, 0, 0, 1]))
+            yield rest
+
+    def _scroller(self):
+        while True:
+            self.scroll("a")
+            yield 0.2
 
     def _deleter(self):
         """Index `t` is deleted again and again, and its writes create it anew."""
