@@ -128,6 +128,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [A check of names, eras, ages and bucket moves](check-of-names-eras-and-moves.md) | Two bugs of `move-bucket`, and the tests that became less strict |
 | [A check of scrolls, declarations and refreshes](check-of-scrolls-and-declarations.md) | Two ways to stop a node, and two for a scroll to skip or repeat hits |
 | [The promises, checked](readings/promises-checked.md) | Which held, broke or went unchecked in a record of clients' requests |
+| [The promises, checked before 0.5.0](readings/promises-checked-again.md) | Five runs on busy cores, two of which did not recover, and four changed tests |
 | [Moves in the simulator](readings/moves.md) | Addresses that change hands, and changes of members beside a bad disk |
 | [Waits under faults](waits-under-faults.md) | The worst day and catching up, on real processes |
 | [Long runs](soak.md) | Hours of faults on real processes, a million seeds, true power loss, overload and damage |
