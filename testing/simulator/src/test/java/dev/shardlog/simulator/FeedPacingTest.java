@@ -51,6 +51,7 @@ class FeedPacingTest {
         assertThat(figure("paced_shards")).isZero();
         assertThat(scene.cluster.names(Role.INDEXER))
                 .anyMatch(indexer -> scene.cluster.condition(indexer).ready());
+        scene.cluster.awaitGreen();
     }
 
     private void feed(String producer, int sequence) {
