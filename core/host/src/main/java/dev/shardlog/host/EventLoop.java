@@ -127,6 +127,7 @@ public final class EventLoop implements Loop, AutoCloseable {
     }
 
     private Worker worker(String job, Runnable first) {
+        // The job leads the thread's name, of which Linux keeps only 15 characters.
         // An idle thread ends, so that the workers of a partition that has moved away cost nothing.
         ThreadPoolExecutor executor = new ThreadPoolExecutor(
                 1,
@@ -134,7 +135,7 @@ public final class EventLoop implements Loop, AutoCloseable {
                 1,
                 TimeUnit.MINUTES,
                 new LinkedBlockingQueue<>(),
-                tasks -> Thread.ofPlatform().name(name + "-" + job).daemon().unstarted(() -> {
+                tasks -> Thread.ofPlatform().name(job + "@" + name).daemon().unstarted(() -> {
                     first.run();
                     tasks.run();
                 }));

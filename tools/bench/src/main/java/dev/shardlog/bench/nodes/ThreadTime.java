@@ -39,6 +39,7 @@ public record ThreadTime(String kind, String id, long micros) {
         int open = stat.indexOf('(');
         int close = stat.lastIndexOf(')');
         String name = stat.substring(open + 1, close)
+                .replaceFirst("@.*", "")
                 .replace(node, "")
                 .toLowerCase(Locale.ROOT)
                 .replaceAll("[-#]\\d+|\\W+$|^\\W+", "")

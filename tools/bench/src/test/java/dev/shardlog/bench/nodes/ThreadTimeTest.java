@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ThreadTimeTest {
     @ParameterizedTest
     @CsvSource({
-        "indexer-1-apply, apply",
+        "apply-3@indexer, apply",
         "indexer-1-2-1, loop",
         "GC Thread#12, gc_thread",
         "C2 CompilerThre, c2_compilerthre",
