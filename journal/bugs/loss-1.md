@@ -66,3 +66,5 @@ A commit that the link to the metadata delays by under 2 s is also issued anew, 
 This part stays open, with a test in `LateRequestsTest` that is expected to fail. It also covers a `declare-lost` for members with no leader, which no version can order.
 
 A document write without a key that the network delivers late, to a node that has not stalled, is a new write, as its retry is. So is one whose node is paused between that last question and the socket. An idempotency key or `if_seq_no` prevents that.
+
+**What the narrowing costs.** At a load of 100, one of `AliasDifferentialTest`'s 1,800 requests, which are sent one after another, got that 503. The comparisons with OpenSearch now send such an order once more, and fail if over 1% need it.

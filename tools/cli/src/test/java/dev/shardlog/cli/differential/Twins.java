@@ -2,6 +2,7 @@ package dev.shardlog.cli.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ final class Twins {
     private final List<String> differences = new ArrayList<>();
     private int requests;
     private int unanswered;
+    private int resent;
 
     Twins(Api theirs, Api ours) {
         this.theirs = theirs;
@@ -71,6 +73,13 @@ final class Twins {
         requests++;
         Api.Answer expected = theirs.send(method, path, body);
         Api.Answer actual = ours.send(method, path, body);
+        if (actual.status() == 503
+                && actual.json().at("/error/type").asString("").equals(Failure.OVERTAKEN)) {
+            // On busy cores a node stalls, and then refuses an order that may be late. The manual says to send it
+            // again.
+            resent++;
+            actual = ours.send(method, path, body);
+        }
         try {
             if (expected.status() == 500) {
                 // It has failed, and says nothing about the right answer.
@@ -101,6 +110,7 @@ final class Twins {
                         .collect(Collectors.joining("\n")))
                 .as("%d of %d requests differ", differences.size(), requests)
                 .isEmpty();
+        assertThat(resent).isLessThanOrEqualTo(1 + requests / 100);
         assertThat(unanswered).isLessThanOrEqualTo(requests / 100);
     }
 
