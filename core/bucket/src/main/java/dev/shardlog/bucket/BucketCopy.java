@@ -97,7 +97,8 @@ public final class BucketCopy {
         return retry(() -> source.listAll("", "")).thenCompose(items -> {
             List<String> keys = items.stream()
                     .map(Bucket.Item::key)
-                    .filter(key -> !visited.contains(key) && !BucketTrial.isScratch(key))
+                    .filter(key ->
+                            !visited.contains(key) && !BucketTrial.isScratch(key) && !key.startsWith(MoveMarks.PREFIX))
                     .toList();
             return copyAll(keys)
                     .thenCompose(done -> keys.stream().allMatch(isStillWritten) ? Done.now() : pass(isStillWritten));
@@ -160,7 +161,7 @@ public final class BucketCopy {
                 .thenCompose(done -> loop.sleep(Duration.ofNanos(loop.nowNs() - startNs)));
     }
 
-    private static CompletableFuture<Done> requireListed(Bucket bucket, String key) {
+    static CompletableFuture<Done> requireListed(Bucket bucket, String key) {
         return bucket.isListed(key)
                 .thenCompose(listed -> listed
                         ? Done.now()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.MoveMarks;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.indexer.snapshot.Snapshot;
@@ -15,12 +16,12 @@ import dev.shardlog.objectlog.catalog.CopyAudit;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.recovery.Declarations;
 import dev.shardlog.runtime.Done;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,10 +45,14 @@ class BucketMoveTest {
     }
 
     private CompletableFuture<Done> moveTo(SimBucket target, boolean acceptsLoss) {
+        return move(old, target, acceptsLoss);
+    }
+
+    private CompletableFuture<Done> move(SimBucket source, SimBucket target, boolean acceptsLoss) {
         return new BucketMove(
                         operator.node(),
                         operator.metadata(),
-                        backend -> old.view(operator.node()),
+                        backend -> source.view(operator.node()),
                         backend -> target.view(operator.node()),
                         FORMATS,
                         acceptsLoss)
@@ -113,11 +118,43 @@ class BucketMoveTest {
     }
 
     @Test
-    @KnownBug(id = "loss-56", failsWith = "the losses that are listed")
     void aRecoveryFromTheOldBucketAloneSaysThatItIsOld() {
         assertThat(lossesOfARecoveryFromTheOldBucket(Role.values()))
                 .as("the losses that are listed")
-                .contains("bucket");
+                .contains("has left this bucket");
+    }
+
+    @Test
+    void aBucketThatTheClusterCameBackToDoesNotPassForLeft() {
+        scene.call(0).await();
+        scene.world.await(moveTo(fresh));
+        restartOnTheNewBucket();
+        scene.call(0).await();
+        scene.world.await(move(fresh, old, false));
+        assertThat(List.of(wasLeft(old), wasLeft(fresh))).containsExactly(false, true);
+    }
+
+    @Test
+    void aMoveThatFailsAfterItsMarksCanBeCancelledOrRepeated() {
+        scene.call(0).await();
+        for (SimBucket chosen : List.of(old, fresh)) {
+            SimBucket.Rule refused =
+                    fresh.refuse(call -> call.key().startsWith("_label/") && endsWithLeaving(old.keys("moves/")));
+            assertThatThrownBy(() -> scene.world.await(moveTo(fresh))).hasMessageContaining("unfinished");
+            assertThat(wasLeft(old)).isTrue();
+            refused.lift();
+            scene.world.await(moveTo(chosen));
+            assertThat(wasLeft(chosen)).isFalse();
+        }
+        assertThat(wasLeft(old)).isTrue();
+    }
+
+    private static boolean endsWithLeaving(Collection<String> marks) {
+        return marks.stream().max(String::compareTo).orElse("").endsWith(".left");
+    }
+
+    private boolean wasLeft(SimBucket bucket) {
+        return scene.world.await(new MoveMarks(operator.node(), bucket.view(operator.node())).wasLeft());
     }
 
     private String lossesOfARecoveryFromTheOldBucket(Role... wiped) {
@@ -131,6 +168,7 @@ class BucketMoveTest {
         scene.cluster.names(wiped).forEach(stopped::wipe);
         var result = stopped.recover(new Declarations(Set.of(), Set.of(), true));
         assertThat(result.gap()).isTrue();
+        assertThat(wasLeft(old)).as("once the operator has chosen it").isFalse();
         return String.join("\n", result.losses());
     }
 

@@ -25,6 +25,7 @@ import java.util.function.Predicate;
  * @param roles those of every node that is known
  * @param reports one for each of those
  * @param archived whether the bucket has the archive as far as this state knows it
+ * @param left whether the cluster has moved from that bucket to another
  */
 record Assessment(
         ClusterState state,
@@ -32,6 +33,7 @@ record Assessment(
         NavigableMap<String, Role> roles,
         Map<String, NodeReport> reports,
         boolean archived,
+        boolean left,
         Declarations declared) {
 
     /** Throws if the old cluster may still work, if starting a broker could avoid a loss, or if a loss has not been accepted. */
@@ -76,6 +78,7 @@ record Assessment(
     /** The shards that may have given positions which no survivor knows of. */
     Set<Integer> shardsNeedingGap() {
         boolean all = !archived
+                || left
                 || !declared.cutOff().isEmpty()
                 || !missingBrokers().isEmpty()
                 || !witnessesOfLostDebt().isEmpty();
@@ -95,6 +98,10 @@ record Assessment(
     /** What was acknowledged and may be missing, as lines for the operator. Empty if nothing is. */
     List<String> losses() {
         List<String> lines = new ArrayList<>();
+        if (left) {
+            lines.add("The cluster has left this bucket by 'move-bucket', so all that came after the move is missing."
+                    + " If the new bucket still exists, name it in the members' node.yaml, and recover from there.");
+        }
         List<String> missing = missingBrokers();
         if (!missing.isEmpty()) {
             lines.add("The disks of " + String.join(", ", missing)

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.archive.Archive;
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.MoveMarks;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Eras;
@@ -58,6 +59,7 @@ public final class ClusterRecovery {
     private final Loop loop;
     private final Worker worker;
     private final Archive archive;
+    private final MoveMarks moves;
     private final MemberDisks disks;
     private final Map<String, Role> configured;
     private final Inspection inspection;
@@ -75,6 +77,7 @@ public final class ClusterRecovery {
         this.loop = loop;
         this.worker = loop.worker("member-disks");
         this.archive = new Archive(loop, bucket);
+        this.moves = new MoveMarks(loop, bucket);
         this.disks = disks;
         this.configured = configured;
         this.inspection = inspection;
@@ -104,8 +107,8 @@ public final class ClusterRecovery {
     }
 
     private CompletableFuture<Assessment> assess() {
-        return archive.read()
-                .thenCompose(archived -> gather(archived.orElse(null)))
+        return moves.wasLeft()
+                .thenCompose(left -> archive.read().thenCompose(archived -> gather(archived.orElse(null), left)))
                 .thenApply(assessment -> {
                     assessment.requireSafe();
                     return assessment;
@@ -113,7 +116,7 @@ public final class ClusterRecovery {
     }
 
     /** A state names nodes, and what those have seen may prove a later state committed, which may name more. */
-    private CompletableFuture<Assessment> gather(Archive.@Nullable Reading archived) {
+    private CompletableFuture<Assessment> gather(Archive.@Nullable Reading archived, boolean left) {
         Set<Seen> seen = seenByNodes();
         return worker.run(() -> disks.read(state -> seen.contains(Eras.seen(state))))
                 .thenCompose(onDisks -> {
@@ -133,8 +136,9 @@ public final class ClusterRecovery {
                                     roles,
                                     reports,
                                     archived != null && archived.whole() && sources.archiveReaches(reports.values()),
+                                    left,
                                     declared))
-                            : Futures.all(inspected).thenCompose(done -> gather(archived));
+                            : Futures.all(inspected).thenCompose(done -> gather(archived, left));
                 });
     }
 
@@ -172,6 +176,7 @@ public final class ClusterRecovery {
                 .anyMatch(
                         shard -> Objects.requireNonNull(shard.chain().rebuild()).acceptsLoss());
         return archive.putImage(first)
+                .thenCompose(stored -> assessment.left() ? moves.arrive(first.version()) : Done.now())
                 .thenCompose(stored -> worker.run(() -> {
                     disks.write(first, jump.firstTerm());
                     return Done.DONE;

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.BucketCopy;
 import dev.shardlog.bucket.BucketLabel;
+import dev.shardlog.bucket.MoveMarks;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The metadata gets labels that no bucket has, so a node that starts or joins from then on uses neither.
  *   <li>Each earlier incarnation is fenced, in the metadata and in the old bucket.
  *   <li>The objects are copied, and the copy is compared with the chains.
+ *   <li>Both buckets get {@link MoveMarks}, for a recovery that has nothing else.
  *   <li>The new bucket gets labels of its own, and one commit records them.
  * </ol>
  *
@@ -131,6 +133,7 @@ public final class BucketMove {
         return retry(() -> labelsIn(source).thenCompose(this::close))
                 .thenCompose(closed -> fence(closed.labels())
                         .thenCompose(done -> isOneBucket ? Done.now() : copyAll(closed.labels()))
+                        .thenCompose(done -> mark(closed, isOneBucket))
                         .thenCompose(done -> relabel(closed.labels(), closed.state()))
                         .exceptionally(error -> {
                             throw Failure.unknown(
@@ -244,6 +247,14 @@ public final class BucketMove {
                 .flatMap(segment -> segment.placement().holders().stream())
                 .forEach(holder -> incarnations.add(holder.incarnation()));
         return formats.fencer().fence(loop, source.of(backend), registry, incarnations);
+    }
+
+    /** Before the commit, so that the cluster writes nothing in the new bucket while the old one still passes for its own. */
+    private CompletableFuture<Done> mark(Closed closed, boolean isOneBucket) {
+        long version = closed.state().versionOf(closed.labels().getFirst().key());
+        return new MoveMarks(loop, target.of(null))
+                .arrive(version)
+                .thenCompose(done -> isOneBucket ? Done.now() : new MoveMarks(loop, source.of(null)).leave(version));
     }
 
     private CompletableFuture<Done> relabel(List<Label> labels, ClusterState closed) {
