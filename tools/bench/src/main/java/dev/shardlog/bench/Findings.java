@@ -39,8 +39,9 @@ public record Findings(
         List<Scenario.Check> checks,
         List<Figure> values,
         Map<String, Figure> metrics,
-        List<Spread> seconds) {
-    private static final byte[] HEADER = {'S', 'L', 'B', 'P', 1};
+        List<Spread> seconds,
+        Map<String, List<Figure>> series) {
+    private static final byte[] HEADER = {'S', 'L', 'B', 'P', 2};
 
     public void write(Path file) throws IOException {
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
@@ -84,6 +85,9 @@ public record Findings(
     Report report(List<Switches.Order> orders, List<Hit> hits) {
         Map<String, Double> figures = new LinkedHashMap<>();
         metrics.forEach((name, figure) -> figures.put(name, figure.value()));
+        Map<String, List<Double>> columns = new LinkedHashMap<>();
+        series.forEach((name, column) ->
+                columns.put(name, column.stream().map(Figure::value).toList()));
         return new Report(
                 scenario,
                 promises,
@@ -93,6 +97,7 @@ public record Findings(
                         .toList(),
                 figures,
                 seconds,
+                columns,
                 orders,
                 hits);
     }
@@ -105,6 +110,8 @@ public record Findings(
         }
         Map<String, Figure> merged = new LinkedHashMap<>(metrics);
         other.metrics.forEach((name, figure) -> merged.merge(name, figure, Figure::merge));
+        Map<String, List<Figure>> mergedSeries = new LinkedHashMap<>(series);
+        other.series.forEach((name, column) -> mergedSeries.merge(name, column, (a, b) -> zip(a, b, Figure::merge)));
         return new Findings(
                 scenario,
                 part,
@@ -112,7 +119,8 @@ public record Findings(
                 checks,
                 zip(values, other.values, Figure::merge),
                 merged,
-                zip(seconds, other.seconds, Spread::plus));
+                zip(seconds, other.seconds, Spread::plus),
+                mergedSeries);
     }
 
     private static <T> List<T> zip(List<T> first, List<T> second, BinaryOperator<T> merge) {

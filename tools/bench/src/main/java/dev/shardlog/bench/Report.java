@@ -9,9 +9,13 @@ import dev.shardlog.client.api.ApiJson;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -22,6 +26,7 @@ import tools.jackson.databind.util.RawValue;
  *
  * @param metrics by name; NaN where there was nothing to measure
  * @param seconds the waits of the writes due in each second
+ * @param series the other figures of each second, by name
  */
 public record Report(
         String scenario,
@@ -29,8 +34,10 @@ public record Report(
         List<Judged> checks,
         Map<String, Double> metrics,
         List<Spread> seconds,
+        Map<String, List<Double>> series,
         List<Switches.Order> orders,
         List<Hit> hits) {
+    private static final int LEAST_COLUMN_WIDTH = 6;
 
     /** A check with its value. One that found nothing to measure has not passed. */
     public record Judged(Scenario.Check check, double value) {
@@ -106,15 +113,62 @@ public record Report(
             node.put("checked", promise.tested()).put("broken", promise.broken());
             promise.examples().forEach(node.putArray("examples")::add);
         }
-        ArrayNode series = root.putArray("seconds");
-        for (Spread second : seconds) {
-            series.addObject()
-                    .put("writes", second.count())
-                    .putRawValue("ack_p50_ms", number(second.p50()))
-                    .putRawValue("ack_p99_ms", number(second.p99()))
-                    .putRawValue("ack_max_ms", number(second.max()));
+        ArrayNode rows = root.putArray("seconds");
+        Map<String, List<Double>> columns = columns();
+        for (int second = 0; second < seconds.size(); second++) {
+            ObjectNode row = rows.addObject();
+            for (Map.Entry<String, List<Double>> column : columns.entrySet()) {
+                row.putRawValue(column.getKey(), number(column.getValue().get(second)));
+            }
         }
         return root.toPrettyString() + "\n";
+    }
+
+    /** A line for each second. A column's heading is its name in the JSON report, with a line for each word. */
+    public String secondsTable() {
+        List<String[]> headings = new ArrayList<>();
+        List<List<Double>> values = new ArrayList<>();
+        headings.add(new String[] {"second"});
+        values.add(IntStream.range(0, seconds.size()).asDoubleStream().boxed().toList());
+        columns().forEach((name, column) -> {
+            if (!column.stream().allMatch(value -> value.isNaN())) {
+                headings.add(name.split("[._-]", -1));
+                values.add(column);
+            }
+        });
+        int depth = headings.stream().mapToInt(words -> words.length).max().orElseThrow();
+        StringBuilder table = new StringBuilder();
+        for (int line = -depth; line < seconds.size(); line++) {
+            for (int column = 0; column < headings.size(); column++) {
+                String[] words = headings.get(column);
+                String cell = line >= 0
+                        ? brief(values.get(column).get(line))
+                        : words.length + line >= 0 ? words[words.length + line] : "";
+                int width = Stream.of(words).mapToInt(String::length).reduce(LEAST_COLUMN_WIDTH, Math::max);
+                table.repeat(' ', 1 + Math.max(0, width - cell.length())).append(cell);
+            }
+            table.append('\n');
+        }
+        return table.toString();
+    }
+
+    private Map<String, List<Double>> columns() {
+        Map<String, List<Double>> columns = new LinkedHashMap<>();
+        columns.put(
+                "writes",
+                seconds.stream().map(second -> (double) second.count()).toList());
+        columns.put("ack_p50_ms", seconds.stream().map(Spread::p50).toList());
+        columns.put("ack_p99_ms", seconds.stream().map(Spread::p99).toList());
+        columns.put("ack_max_ms", seconds.stream().map(Spread::max).toList());
+        columns.putAll(series);
+        return columns;
+    }
+
+    private static String brief(double value) {
+        if (!Double.isFinite(value)) {
+            return Double.isNaN(value) ? "-" : "inf";
+        }
+        return String.format(Locale.ROOT, value >= 10 || value == Math.rint(value) ? "%.0f" : "%.2f", value);
     }
 
     private static String limit(String end, @Nullable Double limit) {

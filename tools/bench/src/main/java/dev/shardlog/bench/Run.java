@@ -6,6 +6,7 @@ import dev.shardlog.bench.load.Generator;
 import dev.shardlog.bench.load.LoadClients;
 import dev.shardlog.bench.load.Queries;
 import dev.shardlog.bench.load.Workload;
+import dev.shardlog.bench.metrics.BySecond;
 import dev.shardlog.bench.metrics.Cleanup;
 import dev.shardlog.bench.metrics.Clock;
 import dev.shardlog.bench.metrics.Figure;
@@ -367,7 +368,8 @@ public final class Run {
                 scenario.checks(),
                 scenario.checks().stream().map(measures::of).toList(),
                 metrics,
-                Spread.bySecond(waits, 0, Double.POSITIVE_INFINITY, scenario.durationS()));
+                Spread.bySecond(waits, 0, Double.POSITIVE_INFINITY, scenario.durationS()),
+                new BySecond(stage, queries, gauges, generator.lateness()).all());
     }
 
     /** Says how the writes are doing, every ten seconds, and names a broken promise as soon as it is seen. */

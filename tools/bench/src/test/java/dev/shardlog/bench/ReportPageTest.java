@@ -20,7 +20,8 @@ class ReportPageTest {
         List<Spread> seconds =
                 List.of(second(5, 1), second(5, 100), second(0, Double.NaN), second(5, Double.POSITIVE_INFINITY));
         List<Hit> hits = List.of(new Hit("<script>", "kill broker-1", 1, 2, 0, Set.of()));
-        String page = ReportPage.of(new Report("a <b>", List.of(), List.of(), Map.of(), seconds, List.of(), hits));
+        String page =
+                ReportPage.of(new Report("a <b>", List.of(), List.of(), Map.of(), seconds, Map.of(), List.of(), hits));
 
         assertThat(page)
                 .contains("<path class='p99' d='M193.5 336.0L452.5 186.0M970.5 36.0'/>")

@@ -70,7 +70,7 @@ class RunTest {
                         "rate=200",
                         "keys.count=2000",
                         "queries.rate=[[0, 20]]",
-                        "queries.mix={\"get\": 0.2, \"filter\": 0.2, \"text\": 0.2, \"sorted\": 0.2, \"facets\": 0.2}",
+                        "queries.mix={\"get\": 0.2, \"filter\": 0.2, \"text\": 0.1, \"sorted\": 0.2, \"facets\": 0.1, \"shop\": 0.2}",
                         "checks=[]",
                         "consumers=[]",
                         "timeline=[]"));
@@ -85,7 +85,7 @@ class RunTest {
                 .filteredOn(outcome -> outcome.promise() != Promise.GENERATOR_KEEPS_TIME)
                 .flatExtracting(Verdict.Outcome::examples)
                 .isEmpty();
-        assertThat(report.promises()).contains(new Verdict.Outcome(Promise.SEARCHES_EQUAL_REPLAY, 64, 0, List.of()));
+        assertThat(report.promises()).contains(new Verdict.Outcome(Promise.SEARCHES_EQUAL_REPLAY, 60, 0, List.of()));
         assertThat(report.metric("change_visible_p99_ms")).isPositive().isFinite();
         assertThat(report.metric("query_goodput_per_s")).isBetween(0.0, 30.0);
     }
@@ -129,6 +129,8 @@ class RunTest {
                         .mapToDouble(part -> part.report().metric("ack_max_ms"))
                         .max()
                         .orElseThrow());
+        assertThat(report.series().get("cpu_cores.writer")).hasSize(2).allMatch(Double::isFinite);
+        assertThat(report.secondsTable().lines()).anyMatch(line -> line.matches(" +1 +\\d+ .*"));
         assertThatThrownBy(() -> Findings.merge(parts.subList(0, 1))).hasMessageContaining("not all the parts");
     }
 }

@@ -41,6 +41,9 @@ final class BenchCommand extends CliCommand {
             description = "Override a field, as in duration_s=20, cluster.writers=6 or rate=200000 (the peak).")
     private List<String> overrides = new ArrayList<>();
 
+    @Option(names = "--seconds", description = "Also print the waits, the pacing and the CPU of each second.")
+    private boolean bySecond;
+
     @Option(names = "--scale", paramLabel = "F", description = "Multiply the rates of writes and of queries.")
     private double scale = 1;
 
@@ -104,6 +107,9 @@ final class BenchCommand extends CliCommand {
             Files.writeString(html, ReportPage.of(report));
         }
         out.println();
+        if (bySecond) {
+            out.println(report.secondsTable());
+        }
         report.print(out);
         exitStatus = report.passed() ? 0 : 1;
     }

@@ -22,6 +22,9 @@ final class BenchMergeCommand extends CliCommand {
     @Option(names = "--json", paramLabel = "FILE", description = "Also write the report to this file.")
     private @Nullable Path json;
 
+    @Option(names = "--seconds", description = "Also print the waits, the pacing and the CPU of each second.")
+    private boolean bySecond;
+
     @Override
     protected void run(PrintWriter out) throws IOException {
         List<Findings> parts = new ArrayList<>();
@@ -31,6 +34,9 @@ final class BenchMergeCommand extends CliCommand {
         Report report = Findings.merge(parts);
         if (json != null) {
             Files.writeString(json, report.json());
+        }
+        if (bySecond) {
+            out.println(report.secondsTable());
         }
         report.print(out);
         exitStatus = report.passed() ? 0 : 1;

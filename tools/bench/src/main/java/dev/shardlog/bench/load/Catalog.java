@@ -9,9 +9,11 @@ public interface Catalog {
     /** A new catalog of the kind that a scenario asks for. It serves one run. */
     static Catalog of(Scenario scenario) {
         Scenario.Products spec = scenario.catalog();
+        Scenario.Queries queries = scenario.queries();
+        boolean tagged = queries != null && queries.mix().shop() > 0;
         return spec == null
                 ? new MadeUpCatalog(scenario.seed())
-                : new RetailCatalog(scenario.seed(), scenario.keys().count(), spec.sameTextFraction());
+                : new RetailCatalog(scenario.seed(), scenario.keys().count(), spec.sameTextFraction(), tagged);
     }
 
     /** There is a product for every number below this. */

@@ -23,23 +23,28 @@ import java.util.stream.Stream;
  * a delivery comes. Every level is as likely as any other, so 85% are in stock however long a run lasts.
  */
 final class RetailCatalog implements Catalog {
-    private static final String MAPPINGS = """
-            {"properties": {
+    private static final String FIELDS = """
               "title": {"type": "text"}, "description": {"type": "text"}, "brand": {"type": "keyword"},
               "department": {"type": "keyword"}, "category": {"type": "keyword"},
               "price": {"type": "double"}, "priced_at": {"type": "date"}, "availability": {"type": "keyword"},
               "stock": {"type": "long"}, "probe": {"type": "long"},
-              "note": {"type": "keyword", "index": false, "doc_values": false}}}""";
+              "note": {"type": "keyword", "index": false, "doc_values": false}""";
     private static final String FACETS = """
             , "aggs": {"brands": {"terms": {"field": "brand", "size": 10}}, \
             "categories": {"terms": {"field": "category", "size": 10}}, \
-            "prices": {"histogram": {"field": "price", "interval": 10}}}""";
+            "prices": {"histogram": {"field": "price", "interval": 10}}%s}""";
+    private static final String TAGS_FIELD = ", \"tags\": {\"type\": \"keyword\"}";
+    private static final String TAGS_FACET = ", \"tags\": {\"terms\": {\"field\": \"tags\", \"size\": 10}}";
+
+    private static final String PLAIN_FACETS = FACETS.formatted("");
+    private static final String SHOP_FACETS = FACETS.formatted(TAGS_FACET);
     private static final String IN_STOCK = "{\"range\": {\"stock\": {\"gt\": 0}}}";
 
     private static final Zipf WORDS = new Zipf(500_000, 5);
     private static final Zipf BRANDS = new Zipf(200_000, 10);
     private static final Zipf DEPARTMENTS = new Zipf(30, 1);
     private static final Zipf LEAVES = new Zipf(100, 5);
+    private static final Zipf TAGS = new Zipf(2_000, 5);
     private static final Zipf SOUGHT_WORDS = new Zipf(20_000, 20);
     private static final Weighted SOUGHT_WORD_COUNTS = new Weighted(DoubleStream.of(0, 5, 20, 30, 20, 15, 5, 3, 2));
 
@@ -57,6 +62,7 @@ final class RetailCatalog implements Catalog {
     private static final byte[] CATEGORY = bytes("\",\"category\":\"d");
     private static final byte[] DESCRIPTION = bytes("\",\"description\":\"");
     private static final byte[] STOCK = bytes("\",\"stock\":");
+    private static final byte[] TAG_LIST = bytes(",\"tags\":[");
     private static final byte[] PRICE = bytes("\"price\":");
     private static final byte[] PRICED_AT = bytes(",\"priced_at\":\"2026-");
     private static final byte[] AVAILABILITY = bytes("Z\",\"availability\":\"");
@@ -67,9 +73,12 @@ final class RetailCatalog implements Catalog {
 
     private final long seed;
     private final double sameTextFraction;
+    private final boolean tagged;
     private final AtomicIntegerArray states;
 
-    RetailCatalog(long seed, int keys, double sameTextFraction) {
+    /** @param tagged whether products have the {@code tags} that only {@link SearchKind#SHOP} counts */
+    RetailCatalog(long seed, int keys, double sameTextFraction, boolean tagged) {
+        this.tagged = tagged;
         this.seed = seed;
         this.sameTextFraction = sameTextFraction;
         this.states = new AtomicIntegerArray(Math.addExact(keys, SPARE_PRODUCTS));
@@ -87,7 +96,7 @@ final class RetailCatalog implements Catalog {
 
     @Override
     public String mappings() {
-        return MAPPINGS;
+        return "{\"properties\": {" + FIELDS + (tagged ? TAGS_FIELD : "") + "}}";
     }
 
     @Override
@@ -97,6 +106,9 @@ final class RetailCatalog implements Catalog {
         int state = states.updateAndGet(product, old -> (old / STOCK_LEVELS + step) % EDITIONS * STOCK_LEVELS + level);
         RandomGenerator edition = new SplittableRandom(Hashes.mix(Hashes.mix(seed, product), state / STOCK_LEVELS));
         Fields fields = text(size.draw(edition), edition).raw(STOCK).number(LOWEST_STOCK + level);
+        if (tagged) {
+            tags(fields, edition);
+        }
         return offer(fields.raw(','), random).raw('"').raw('}').finish();
     }
 
@@ -116,7 +128,8 @@ final class RetailCatalog implements Catalog {
     public String search(SearchKind kind, RandomGenerator random) {
         String request = switch (kind) {
             case TEXT -> match(random);
-            case FACETS -> match(random) + FACETS;
+            case FACETS -> match(random) + PLAIN_FACETS;
+            case SHOP -> inTextsAndStock(random) + SHOP_FACETS;
             case FILTER -> filter(inCategory(random), IN_STOCK, priced(random));
             case SORTED -> filter(inCategory(random), IN_STOCK) + ", \"sort\": [{\"price\": \"asc\"}]";
         };
@@ -153,13 +166,36 @@ final class RetailCatalog implements Catalog {
         return fields.raw(AVAILABILITY).raw(AVAILABILITIES.get(random.nextInt(AVAILABILITIES.size())));
     }
 
+    private static void tags(Fields fields, RandomGenerator random) {
+        int count = random.nextInt(3, 9);
+        int start = fields.raw(TAG_LIST).size();
+        IntStream.generate(() -> TAGS.draw(random)).distinct().limit(count).forEach(tag -> {
+            (fields.size() == start ? fields : fields.raw(','))
+                    .raw('"')
+                    .raw('t')
+                    .number(tag)
+                    .raw('"');
+        });
+        fields.raw(']');
+    }
+
     private static String match(RandomGenerator random) {
+        return "{\"match\": {\"title\": \"" + sought(random) + "\"}}";
+    }
+
+    private static String inTextsAndStock(RandomGenerator random) {
+        return """
+                {"bool": {"must": {"multi_match": {"query": "%s", "fields": ["title^3", "description"], \
+                "minimum_should_match": "75%%"}}, "filter": [%s]}}""".formatted(sought(random), IN_STOCK);
+    }
+
+    private static String sought(RandomGenerator random) {
         int count = SOUGHT_WORD_COUNTS.draw(random);
         return IntStream.generate(() -> SOUGHT_WORDS.draw(random))
                 .distinct()
                 .limit(count)
                 .mapToObj(Words::spell)
-                .collect(Collectors.joining(" ", "{\"match\": {\"title\": \"", "\"}}"));
+                .collect(Collectors.joining(" "));
     }
 
     private static String filter(String... clauses) {

@@ -52,7 +52,7 @@ public abstract class SimpleCatalog implements Catalog {
             case TEXT ->
                 "{\"size\": 20, \"query\": {\"match\": {\"title\": " + ApiJson.MAPPER.writeValueAsString(words(random))
                         + "}}}";
-            case SORTED, FACETS -> throw new IllegalStateException(kind + " needs the retail catalog");
+            case SORTED, FACETS, SHOP -> throw new IllegalStateException(kind + " needs the retail catalog");
         };
     }
 }

@@ -31,6 +31,7 @@ public final class Gauges {
     private final Counter snapshotBytes = new Counter();
     private final Counter bytes = new Counter();
     private final Counter attempts = new Counter();
+    private final Counter pacedEntries = new Counter();
     private final Counter writes = new Counter();
     private final Map<String, Counter> threadMicros = new ConcurrentSkipListMap<>();
     private final Optional<Nodes> processes;
@@ -84,6 +85,7 @@ public final class Gauges {
                     .forEach((node, lists) -> putsAndLists.merge(node, lists, Long::sum));
             puts.sample(askedS, putsAndLists);
             snapshotBytes.sample(askedS, figures(status.nodes(), "snapshot_bytes_uploaded"));
+            pacedEntries.sample(askedS, figures(status.nodes(), "paced_entries"));
             gets.sample(askedS, figures(status.nodes(), "object_gets"));
         });
     }
@@ -139,6 +141,11 @@ public final class Gauges {
 
     double gets(double fromS, double toS) {
         return gets.between(fromS, toS);
+    }
+
+    /** The entries that writers turned away because the indexers lagged. */
+    double pacedEntries(double fromS, double toS) {
+        return pacedEntries.between(fromS, toS);
     }
 
     /** Only the leading part samples the nodes, while every part counts what it wrote. */

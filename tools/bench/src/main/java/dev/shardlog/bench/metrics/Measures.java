@@ -166,6 +166,7 @@ public record Measures(
             case SNAPSHOT_BYTES_PER_BYTE -> gauges.snapshotBytesPerByte(fromS, toS);
             case ATTEMPTS_PER_WRITE ->
                 gauges.attemptsPerWrite(fromS, scope.toS() < stage.scenario().durationS() ? toS : FOR_EVER);
+            case PACED_ENTRIES -> new Worst(gauges.pacedEntries(fromS, toS));
             case OBJECT_PUTS_PER_S -> new Worst(gauges.puts(fromS, toS) / (toS - fromS));
             case OBJECT_GETS_PER_S -> new Worst(gauges.gets(fromS, toS) / (toS - fromS));
             case WRITES_PER_CORE_S -> {

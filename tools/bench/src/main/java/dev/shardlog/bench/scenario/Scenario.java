@@ -56,8 +56,11 @@ public record Scenario(
         Rules.that(
                 catalog != null
                         || queries == null
-                        || queries.mix().sorted() + queries.mix().facets() == 0,
-                "sorted and facets queries need the retail catalog");
+                        || queries.mix().sorted()
+                                        + queries.mix().facets()
+                                        + queries.mix().shop()
+                                == 0,
+                "sorted, facets and shop queries need the retail catalog");
         Rules.distinct(consumers.stream().map(Reader::name).toList(), "consumer");
         Rules.distinct(timeline.stream().map(Event::id).toList(), "event");
         Rules.references(timeline, checks);
@@ -222,9 +225,10 @@ public record Scenario(
         }
     }
 
-    public record QueryMix(double get, double readOwnWrite, double filter, double text, double sorted, double facets) {
+    public record QueryMix(
+            double get, double readOwnWrite, double filter, double text, double sorted, double facets, double shop) {
         public QueryMix {
-            Rules.sumToOne(List.of(get, readOwnWrite, filter, text, sorted, facets), "the mix");
+            Rules.sumToOne(List.of(get, readOwnWrite, filter, text, sorted, facets, shop), "the mix");
         }
 
         public double share(SearchKind kind) {
@@ -233,6 +237,7 @@ public record Scenario(
                 case TEXT -> text;
                 case SORTED -> sorted;
                 case FACETS -> facets;
+                case SHOP -> shop;
             };
         }
     }

@@ -1,9 +1,10 @@
 package dev.shardlog.bench.scenario;
 
-/** The searches that a scenario can mix. Only the retail catalog has the last two. */
+/** The searches that a scenario can mix. Only the retail catalog has the last three. */
 public enum SearchKind {
     FILTER,
     TEXT,
     SORTED,
-    FACETS
+    FACETS,
+    SHOP
 }

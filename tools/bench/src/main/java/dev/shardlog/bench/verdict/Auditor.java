@@ -47,7 +47,7 @@ public final class Auditor implements Follower.Audit {
             }
         }
         if (indexed) {
-            history.replay().accept(own, sample::seekersOf);
+            history.replay().accept(own, sample::matchesOf);
         }
     }
 

@@ -2,7 +2,8 @@ package dev.shardlog.bench.verdict;
 
 import dev.shardlog.runtime.Codecs;
 import java.util.Arrays;
-import java.util.function.ToLongFunction;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.LongStream;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
@@ -17,13 +18,19 @@ public final class HashedDocument {
     /** The fingerprint of a document that does not exist. */
     public static final long ABSENT = 0;
 
-    static final ToLongFunction<String> NO_BITS = title -> 0;
+    static final ToLongBiFunction<String, String> NO_BITS = (field, text) -> 0;
+
+    /** The one field whose values are kept apart, for a facet to count. */
+    static final String TAGS = "tags";
+
+    private static final long[] NO_TAGS = {};
 
     private static final int KEYWORD_CHARS = 24;
     private static final JsonFactory JSON = Codecs.json(Codecs.DEPTH);
 
     private long[] fields = new long[0];
-    private long titleBits;
+    private long textBits;
+    private long[] tags = NO_TAGS;
 
     private HashedDocument() {}
 
@@ -31,11 +38,11 @@ public final class HashedDocument {
         return parse(json, NO_BITS);
     }
 
-    /** {@code titles} boils the document's title down to its {@link #titleBits}. */
-    static HashedDocument parse(byte[] json, ToLongFunction<String> titles) {
+    /** {@code texts} boils the document's strings down to its {@link #textBits}. */
+    static HashedDocument parse(byte[] json, ToLongBiFunction<String, String> texts) {
         try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json)) {
             parser.nextToken();
-            return read(parser, titles);
+            return read(parser, texts);
         }
     }
 
@@ -60,27 +67,39 @@ public final class HashedDocument {
     }
 
     /** Reads the object at whose start the parser stands. */
-    private static HashedDocument read(JsonParser parser, ToLongFunction<String> titles) {
+    private static HashedDocument read(JsonParser parser, ToLongBiFunction<String, String> texts) {
         HashedDocument document = new HashedDocument();
         while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
             String name = parser.currentName();
-            if (parser.nextToken() == JsonToken.VALUE_STRING && name.equals("title")) {
-                document.titleBits = titles.applyAsLong(parser.getString());
+            JsonToken token = parser.nextToken();
+            if (token == JsonToken.VALUE_STRING) {
+                String text = parser.getString();
+                document.textBits |= texts.applyAsLong(name, text);
+                document.put(name.hashCode(), keyOf(text));
+            } else if (token == JsonToken.START_ARRAY && name.equals(TAGS)) {
+                document.tags = elements(parser);
+                document.put(name.hashCode(), hash(document.tags));
+            } else {
+                document.put(name.hashCode(), value(parser));
             }
-            document.put(name.hashCode(), value(parser));
         }
         return document;
     }
 
-    /** What is kept of the title of an upsert. No workload sets a title. */
-    long titleBits() {
-        return titleBits;
+    /** What is kept of the text of an upsert. No workload sets text. */
+    long textBits() {
+        return textBits;
     }
 
     /** The hash of a field's value; 0 if it is missing. */
     long key(String field) {
         int at = find(field.hashCode());
         return at == fields.length ? 0 : fields[at + 1];
+    }
+
+    /** The {@link #key} of each of a field's values. */
+    long[] keys(String field) {
+        return field.equals(TAGS) ? tags : new long[] {key(field)};
     }
 
     void set(HashedDocument changes) {
@@ -132,15 +151,21 @@ public final class HashedDocument {
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> bits(parser.getDoubleValue());
             case START_OBJECT -> read(parser, NO_BITS).fingerprint();
             case VALUE_STRING -> keyOf(parser.getString());
-            case START_ARRAY -> {
-                long hash = 1;
-                while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    hash = Hashes.mix(hash, value(parser));
-                }
-                yield hash;
-            }
+            case START_ARRAY -> hash(elements(parser));
             default -> Hashes.mix(parser.currentToken().id(), parser.getString().hashCode());
         };
+    }
+
+    private static long[] elements(JsonParser parser) {
+        LongStream.Builder elements = LongStream.builder();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            elements.add(value(parser));
+        }
+        return elements.build().toArray();
+    }
+
+    private static long hash(long[] elements) {
+        return LongStream.of(elements).reduce(1, Hashes::mix);
     }
 
     private static long bits(double number) {

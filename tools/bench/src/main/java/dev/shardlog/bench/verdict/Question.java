@@ -2,7 +2,6 @@ package dev.shardlog.bench.verdict;
 
 import dev.shardlog.client.api.ApiJson;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,11 +11,15 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * What a search asks for, read from its body by code that the indexers do not share. It knows only what the generated
- * catalogs send: words of a title, or filters by terms and ranges, and at most one rising sort.
+ * catalogs send: words to find in texts, filters by terms and ranges, and at most one rising sort.
  */
 public final class Question {
     private final JsonNode request;
     private final Set<String> words;
+    /** One of these must have {@link #leastWords} of the words. */
+    private final List<String> textFields;
+
+    private final int leastWords;
     private final List<Predicate<HashedDocument>> filters = new ArrayList<>();
     /** Empty if the best scores come first. */
     private final String sortField;
@@ -24,7 +27,18 @@ public final class Question {
     public Question(String body) {
         request = ApiJson.MAPPER.readTree(body);
         JsonNode title = request.path("query").path("match").path("title");
-        words = title.isString() ? Set.copyOf(split(title.asString())) : Set.of();
+        JsonNode several = request.at("/query/bool/must/multi_match");
+        JsonNode sought = title.isString() ? title : several.path("query");
+        words = sought.isString() ? Set.copyOf(split(sought.asString())) : Set.of();
+        textFields = title.isString()
+                ? List.of("title")
+                : several.path("fields")
+                        .valueStream()
+                        .map(field -> field.asString().replaceFirst("\\^.*", ""))
+                        .toList();
+        int percent = Integer.parseInt(
+                several.path("minimum_should_match").asString("0%").replace("%", ""));
+        leastWords = Math.max(1, words.size() * percent / 100);
         for (JsonNode clause : request.path("query").path("bool").path("filter")) {
             clause.path("term").forEachEntry((field, term) -> {
                 long key = HashedDocument.keyOf(term.asString());
@@ -66,11 +80,7 @@ public final class Question {
             if (!ids.add(id)) {
                 return Optional.of(id + " is listed twice");
             }
-            if (!passesFilters(source)
-                    || (!words.isEmpty()
-                            && Collections.disjoint(
-                                    words,
-                                    split(hit.path("_source").path("title").asString(""))))) {
+            if (!passesFilters(source) || !hasWords(hit.path("_source"))) {
                 return Optional.of("the source of " + id + " does not match");
             }
 
@@ -83,7 +93,7 @@ public final class Question {
         return Optional.empty();
     }
 
-    /** Every product has one value for each facet, so buckets that are of another instant than the total do not add up. */
+    /** Every product has one value for each facet but its tags, so buckets of another instant than the total do not add up. */
     public Optional<String> flawInFacets(JsonNode answer) {
         for (String name : aggregations().propertyNames()) {
             JsonNode facet = answer.path("aggregations").path(name);
@@ -91,7 +101,8 @@ public final class Question {
             for (JsonNode bucket : facet.path("buckets")) {
                 counted += bucket.path("doc_count").asLong(0);
             }
-            if (counted != totalIn(answer)) {
+            boolean tags = name.equals(HashedDocument.TAGS);
+            if (tags ? counted < totalIn(answer) : counted != totalIn(answer)) {
                 return Optional.of("the " + name + " add up to " + counted + ", with a total of " + totalIn(answer));
             }
         }
@@ -107,14 +118,29 @@ public final class Question {
         return answer.path("hits").path("total").path("value").asLong(-1);
     }
 
-    /** The words of a generated title, which has only small letters and spaces. */
-    static List<String> split(String title) {
-        return List.of(title.split(" ", -1));
+    /** The words of a generated text, which has only small letters and spaces. */
+    static List<String> split(String text) {
+        return List.of(text.split(" ", -1));
     }
 
-    /** A title must have one of these, if there are any. */
+    /** Empty if any text will do. */
     Set<String> words() {
         return words;
+    }
+
+    List<String> textFields() {
+        return textFields;
+    }
+
+    int leastWords() {
+        return leastWords;
+    }
+
+    private boolean hasWords(JsonNode source) {
+        return words.isEmpty()
+                || textFields.stream()
+                        .map(field -> split(source.path(field).asString("")))
+                        .anyMatch(text -> words.stream().filter(text::contains).count() >= leastWords);
     }
 
     JsonNode aggregations() {

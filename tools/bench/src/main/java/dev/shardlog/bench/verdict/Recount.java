@@ -13,10 +13,13 @@ import tools.jackson.databind.JsonNode;
 final class Recount {
     /** An aggregation, with the matches by the key of their term, or by their bucket's number if it has an interval. */
     private record Facet(String name, String field, double interval, int size, Map<Long, Long> counts) {
-        long keyOf(HashedDocument document) {
-            return interval == 0
-                    ? document.key(field)
-                    : (long) Math.floor(document.number(field.hashCode()) / interval);
+        void count(HashedDocument document) {
+            long[] keys = interval == 0
+                    ? document.keys(field)
+                    : new long[] {(long) Math.floor(document.number(field.hashCode()) / interval)};
+            for (long key : keys) {
+                counts.merge(key, 1L, Long::sum);
+            }
         }
     }
 
@@ -59,7 +62,7 @@ final class Recount {
     /** Takes a document that matches. */
     void take(String id, HashedDocument document) {
         total++;
-        facets.forEach(facet -> facet.counts().merge(facet.keyOf(document), 1L, Long::sum));
+        facets.forEach(facet -> facet.count(document));
         Long listed = unmet.remove(id);
         if (listed != null && listed != document.fingerprint()) {
             fail("the source of " + id + " differs from the replay");

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.ToLongFunction;
+import java.util.function.ToLongBiFunction;
 
 /**
  * Applies one shard's log to a model of its documents, and judges gets against the states that it passes through.
@@ -60,13 +60,13 @@ public final class Replay {
         this.verdict = verdict;
     }
 
-    /** Takes the next records of the log. {@code titles} says what to keep of each title. */
-    public void accept(List<Seen> records, ToLongFunction<String> titles) {
+    /** Takes the next records of the log. {@code texts} says what to keep of each field's string. */
+    public void accept(List<Seen> records, ToLongBiFunction<String, String> texts) {
         List<Step> steps = new ArrayList<>(records.size());
         for (Seen record : records) {
             Write write = record.write();
             byte[] doc = write.op() == Op.DELETE ? NO_FIELDS : write.doc();
-            steps.add(new Step(record.position(), write.op(), write.id(), HashedDocument.parse(doc, titles)));
+            steps.add(new Step(record.position(), write.op(), write.id(), HashedDocument.parse(doc, texts)));
         }
         synchronized (this) {
             ahead.addAll(steps);

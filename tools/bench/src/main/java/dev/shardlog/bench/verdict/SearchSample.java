@@ -9,37 +9,45 @@ import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Some searches of each kind in a scenario's mix, whose answers after the load are held against the replay. They are
- * drawn before the first write, so that the replay can keep a bit for each in place of a document's title.
+ * drawn before the first write, so that the replay can keep a bit for each in place of a document's text.
  */
 final class SearchSample {
-    private static final int OF_EACH_KIND = Long.SIZE / SearchKind.values().length;
+    private static final int MOST_OF_EACH_KIND = 16;
 
     private final Stage stage;
     private final List<Question> questions = new ArrayList<>();
-    /** For each word, a bit for each question that seeks it. */
-    private final Map<String, Long> seekers = new HashMap<>();
+    /** For each field and word, a bit for each question that seeks it there. */
+    private final Map<String, Map<String, Long>> seekers = new HashMap<>();
 
     SearchSample(Stage stage) {
         this.stage = stage;
         Scenario.Queries queries = stage.scenario().queries();
         Catalog catalog = stage.workload().catalog();
         RandomGenerator random = stage.random("sample of searches");
-        for (SearchKind kind : SearchKind.values()) {
-            boolean asked = queries != null && queries.mix().share(kind) > 0 && catalog.isGenerated();
-            for (int i = 0; asked && i < OF_EACH_KIND; i++) {
+        List<SearchKind> kinds = Stream.of(SearchKind.values())
+                .filter(kind -> queries != null && queries.mix().share(kind) > 0 && catalog.isGenerated())
+                .toList();
+        for (SearchKind kind : kinds) {
+            for (int i = 0; i < Math.min(MOST_OF_EACH_KIND, Long.SIZE / kinds.size()); i++) {
                 ObjectNode request = (ObjectNode) ApiJson.MAPPER.readTree(catalog.search(kind, random));
                 Question question =
                         new Question(request.put("track_total_hits", true).toString());
-                question.words().forEach(word -> seekers.merge(word, 1L << questions.size(), (a, b) -> a | b));
+                for (String field : question.textFields()) {
+                    Map<String, Long> byWord = seekers.computeIfAbsent(field, absent -> new HashMap<>());
+                    question.words().forEach(word -> byWord.merge(word, 1L << questions.size(), (a, b) -> a | b));
+                }
                 questions.add(question);
             }
         }
@@ -49,12 +57,22 @@ final class SearchSample {
         return questions.isEmpty();
     }
 
-    /** A bit for each question that seeks a word of this title. Any thread may call. */
-    long seekersOf(String title) {
+    /** A bit for each question that finds enough of its words in this field. Any thread may call. */
+    long matchesOf(String field, String text) {
+        Map<String, Long> byWord = seekers.get(field);
+        if (byWord == null) {
+            return 0;
+        }
         long bits = 0;
-        if (!seekers.isEmpty()) {
-            for (String word : Question.split(title)) {
-                bits |= seekers.getOrDefault(word, 0L);
+        int[] found = new int[questions.size()];
+        Set<String> counted = new HashSet<>();
+        for (String word : Question.split(text)) {
+            long asking = byWord.getOrDefault(word, 0L);
+            if (asking != 0 && counted.add(word)) {
+                for (; asking != 0; asking &= asking - 1) {
+                    int question = Long.numberOfTrailingZeros(asking);
+                    bits |= ++found[question] >= questions.get(question).leastWords() ? 1L << question : 0;
+                }
             }
         }
         return bits;
@@ -76,7 +94,7 @@ final class SearchSample {
             stage.history().of(shard).replay().forEach((id, document) -> {
                 for (int i = 0; i < questions.size(); i++) {
                     Question question = questions.get(i);
-                    if ((question.words().isEmpty() || (document.titleBits() >>> i & 1) == 1)
+                    if ((question.words().isEmpty() || (document.textBits() >>> i & 1) == 1)
                             && question.passesFilters(document)) {
                         recounts.get(i).take(id, document);
                     }

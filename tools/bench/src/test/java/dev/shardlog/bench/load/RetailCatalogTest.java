@@ -31,7 +31,7 @@ class RetailCatalogTest {
     private static final Scenario.Size USUAL = new Scenario.Size(1500, 0.6, 200, 65536);
 
     private final RandomGenerator random = new SplittableRandom(1);
-    private final Catalog catalog = new RetailCatalog(1, PRODUCTS, 0.3);
+    private final Catalog catalog = new RetailCatalog(1, PRODUCTS, 0.3, false);
 
     @ParameterizedTest
     @EnumSource(names = {"TEXT", "FACETS"})
@@ -116,6 +116,18 @@ class RetailCatalogTest {
         JsonNode change = ApiJson.MAPPER.readTree(bytes);
         assertThat(change.propertyNames()).containsExactly("price", "priced_at", "availability", "note");
         assertThat(Instant.parse(change.path("priced_at").asString())).isAfter(Instant.EPOCH);
+    }
+
+    @Test
+    void productsHaveThreeToEightTagsOnlyForShopQueries() {
+        assertThat(products(USUAL, 100)).noneMatch(product -> product.has("tags"));
+        Catalog tagged = new RetailCatalog(1, PRODUCTS, 0.3, true);
+        assertThat(IntStream.range(0, 500)
+                        .mapToObj(product -> ApiJson.MAPPER.readTree(tagged.document(product, USUAL, random)))
+                        .map(product ->
+                                product.path("tags").valueStream().distinct().count())
+                        .distinct())
+                .containsExactlyInAnyOrder(3L, 4L, 5L, 6L, 7L, 8L);
     }
 
     @Test

@@ -96,6 +96,17 @@ class RecountTest {
                 .contains("the source of a does not match");
     }
 
+    @ParameterizedTest
+    @CsvSource({"oak red lamp, none, true", "none, lamp tall oak, true", "oak oak lamp, red tall, false"})
+    void oneFieldOfAShopHitNeedsMostOfTheWords(String title, String description, boolean matches) {
+        Question question = new Question(json("""
+                {'size': 1, 'query': {'bool': {'must': {'multi_match': {'query': 'tall red oak lamp',
+                 'fields': ['title^3', 'description'], 'minimum_should_match': '75%'}}}}}"""));
+        String answer = json("{'hits': {'total': {'value': 1}, 'hits': [{'_id': 'a', '_source': {'title': '" + title
+                + "', 'description': '" + description + "'}}]}}");
+        assertThat(question.flawIn(ApiJson.MAPPER.readTree(answer)).isEmpty()).isEqualTo(matches);
+    }
+
     private static Recount recount(String answer, Predicate<String> replayed) {
         Recount recount = new Recount(QUESTION, ApiJson.MAPPER.readTree(json(answer)), replayed);
         DOCUMENTS.forEach((id, source) -> {
