@@ -17,9 +17,12 @@ final class BoundedTokens extends TokenFilter {
     /** A longer word counts as several. */
     private static final int CHARS_PER_WORD = 64;
 
+    private static final int STEPS_PER_WORD = 16;
+
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
     private final OffsetAttribute place = addAttribute(OffsetAttribute.class);
     private final PositionIncrementAttribute step = addAttribute(PositionIncrementAttribute.class);
+    private final WorkMeter meter = WorkMeter.ofThread();
     private final int growth;
     private long words;
     private long charsRead;
@@ -43,6 +46,8 @@ final class BoundedTokens extends TokenFilter {
             term.setLength(sureToFit);
         }
         words += 1 + term.length() / CHARS_PER_WORD;
+        // Some stemmers move the rest of a word for each letter that they change.
+        meter.spend(STEPS_PER_WORD + term.length() * (1L + term.length() / CHARS_PER_WORD / 2));
         charsRead = Math.max(charsRead, place.endOffset());
         return true;
     }

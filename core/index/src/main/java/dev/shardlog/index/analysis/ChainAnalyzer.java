@@ -12,6 +12,7 @@ import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.util.Accountable;
 
 /** Character filters, a tokenizer and token filters, with a bound on what each passes on. */
@@ -35,9 +36,12 @@ final class ChainAnalyzer extends Analyzer implements Accountable {
     }
 
     static ChainAnalyzer of(List<Part> charParts, Part cutter, List<Part> tokenParts, int growth) throws IOException {
-        List<Step<Reader>> charFilters = charParts.stream()
-                .map(part -> new Step<>(CharFilters.of(part), Analyses.normalizes(part.type())))
-                .toList();
+        List<Step<Reader>> charFilters = new ArrayList<>();
+        charParts.forEach(part -> charFilters.add(new Step<>(CharFilters.of(part), Analyses.normalizes(part.type()))));
+        int lookahead = Tokenizers.lookaheadOf(cutter);
+        if (lookahead > StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH) {
+            charFilters.add(new Step<>(text -> Rescans.ofWords(text, lookahead), false));
+        }
         Supplier<Tokenizer> tokenizer = Tokenizers.of(cutter);
         Step<TokenStream> bound = new Step<>(in -> new BoundedTokens(in, growth), false);
         List<Step<TokenStream>> all =

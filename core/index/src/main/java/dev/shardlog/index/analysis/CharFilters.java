@@ -35,18 +35,22 @@ final class CharFilters {
                 if (kept.size() > LONGEST_RULE) {
                     throw Failure.invalid("[escaped_tags] may list at most " + LONGEST_RULE);
                 }
-                yield text -> new HTMLStripCharFilter(text, kept);
+                yield text -> new Bounded(new HTMLStripCharFilter(Rescans.ofMarkup(text), kept), 1);
             }
             case "mapping" -> {
                 NormalizeCharMap.Builder rules = new NormalizeCharMap.Builder();
                 part.rules("mappings").forEach(rule -> rules.add(unescaped(rule.getKey()), unescaped(rule.getValue())));
                 NormalizeCharMap map = rules.build();
-                yield text -> new Bounded(new MappingCharFilter(map, text));
+                int longest = part.rules("mappings").stream()
+                        .mapToInt(rule -> rule.getKey().length())
+                        .max()
+                        .orElse(1);
+                yield text -> new Bounded(new MappingCharFilter(map, text), longest);
             }
             case "pattern_replace" -> {
                 TextPattern pattern = new TextPattern(
                         part, Json.scalar("pattern", part.options().path("pattern")));
-                yield text -> new Bounded(new Replaced(text, pattern));
+                yield text -> new Bounded(new Replaced(text, pattern), 1);
             }
             default -> throw Failure.invalid("the char_filter [" + part.type() + "] is not supported");
         };
@@ -65,19 +69,37 @@ final class CharFilters {
         });
     }
 
-    /** Ends a text that the filters so far have made too long. */
+    /** Ends a text that the filters so far have made too long. It reads ahead, since a tokenizer's buffer depends on earlier texts. */
     private static final class Bounded extends CharFilter {
-        private int chars;
+        private static final int CHARS_AT_ONCE = 256;
 
-        Bounded(Reader text) {
+        private final long stepsPerChar;
+        private @Nullable Reader result;
+
+        /** @param lookahead how many characters the filter may read for each that it takes */
+        Bounded(Reader text, int lookahead) {
             super(text);
+            this.stepsPerChar = 4L * lookahead;
         }
 
         @Override
         public int read(char[] into, int offset, int length) throws IOException {
-            int count = chars > mostChars(correctOffset(chars)) ? -1 : input.read(into, offset, length);
-            chars += Math.max(0, count);
-            return count;
+            if (result == null) {
+                result = new StringReader(readAhead());
+            }
+            return result.read(into, offset, length);
+        }
+
+        private String readAhead() throws IOException {
+            StringBuilder text = new StringBuilder();
+            char[] piece = new char[CHARS_AT_ONCE];
+            for (int count = input.read(piece);
+                    count >= 0;
+                    count = text.length() > mostChars(correctOffset(text.length())) ? -1 : input.read(piece)) {
+                text.append(piece, 0, count);
+                WorkMeter.ofThread().spend(stepsPerChar * count);
+            }
+            return text.toString();
         }
 
         @Override

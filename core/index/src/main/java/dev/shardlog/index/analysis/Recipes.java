@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.TokenStream;
 
 /** Turns a recipe into an analyser. */
 public final class Recipes {
@@ -17,9 +18,12 @@ public final class Recipes {
     /** Refuses a recipe that is not well formed. */
     public static Analyzer build(Analysis analysis) {
         try {
-            Analyzer analyzer = build(Part.of(Json.read(analysis.recipe().getBytes(UTF_8))), analysis.growth());
+            Analyzer analyzer = new GuardedAnalyzer(
+                    build(Part.of(Json.read(analysis.recipe().getBytes(UTF_8))), analysis.growth()), analysis);
             // Lucene checks most options only when it makes a stream.
-            analyzer.tokenStream("", "").close();
+            try (TokenStream trial = analyzer.tokenStream("", "")) {
+                trial.reset();
+            }
             return analyzer;
         } catch (IllegalArgumentException | IOException malformed) {
             throw Failure.invalid("an analyser cannot be built: " + malformed.getMessage());

@@ -10,10 +10,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.CharsRef;
 import org.apache.lucene.util.CharsRefBuilder;
@@ -36,14 +38,34 @@ final class Synonyms extends SolrSynonymParser {
         @Override
         @SuppressWarnings("deprecation") // Only the filter that makes no graph can index several words for one.
         public TokenStream apply(TokenStream in) {
+            TokenStream metered = new Lookahead(in, map.maxHorizontalContext);
             return graph
-                    ? new SynonymGraphFilter(in, map, false)
-                    : new org.apache.lucene.analysis.synonym.SynonymFilter(in, map, false);
+                    ? new SynonymGraphFilter(metered, map, false)
+                    : new org.apache.lucene.analysis.synonym.SynonymFilter(metered, map, false);
         }
 
         @Override
         public long ramBytesUsed() {
             return map.fst.ramBytesUsed() + map.words.ramBytesUsed();
+        }
+    }
+
+    /** Counts each word as often as the longest rule may read it. */
+    private static final class Lookahead extends TokenFilter {
+        private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+        private final WorkMeter meter = WorkMeter.ofThread();
+        private final long words;
+
+        Lookahead(TokenStream input, int words) {
+            super(input);
+            this.words = words;
+        }
+
+        @Override
+        public boolean incrementToken() throws IOException {
+            boolean more = input.incrementToken();
+            meter.spend(more ? 4 * words * (1 + term.length()) : 0);
+            return more;
         }
     }
 
@@ -63,6 +85,7 @@ final class Synonyms extends SolrSynonymParser {
 
     @Override
     public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
+        WorkMeter.ofThread().begin(text.length(), 1, 0);
         try {
             return super.analyze(text, reuse);
         } catch (IllegalArgumentException hasGaps) {

@@ -20,6 +20,9 @@ final class TextPattern {
     private static final int MOST_STATES = 512;
     private static final int MOST_REPEATS = 1000;
 
+    /** Few of a pattern's states are live at once. */
+    private static final int STATES_PER_STEP = 4;
+
     /** Finding one match is linear, but finding all may read the rest of the text for each. */
     private static final int READS_PER_CHAR = 32;
 
@@ -113,6 +116,7 @@ final class TextPattern {
     /** The matches in one text. There are no more once it has been read too often. */
     final class Matches implements CharSequence {
         private final String text;
+        private final WorkMeter meter = WorkMeter.ofThread();
         private long readsLeft;
         final Matcher found;
 
@@ -129,6 +133,7 @@ final class TextPattern {
         @Override
         public char charAt(int index) {
             readsLeft--;
+            meter.spend(1 + pattern.programSize() / STATES_PER_STEP);
             return text.charAt(index);
         }
 

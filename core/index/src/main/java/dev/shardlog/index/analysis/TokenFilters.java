@@ -23,7 +23,6 @@ import org.apache.lucene.analysis.miscellaneous.LengthFilter;
 import org.apache.lucene.analysis.miscellaneous.LimitTokenCountFilter;
 import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
-import org.apache.lucene.analysis.ngram.NGramTokenFilter;
 import org.apache.lucene.analysis.reverse.ReverseStringFilter;
 import org.apache.lucene.analysis.shingle.ShingleFilter;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -50,7 +49,6 @@ final class TokenFilters {
                     "classic",
                     "decimal_digit",
                     "cjk_width",
-                    "remove_duplicates",
                     "flatten_graph",
                     "keyword_repeat",
                     "scandinavian_folding",
@@ -79,9 +77,10 @@ final class TokenFilters {
                 int length = part.count("length", 10);
                 yield in -> new Respelled(in, word -> word.substring(0, Math.min(length, word.length())));
             }
+            // Lucene's clears a table as large as its fullest position for every word.
+            case "remove_duplicates" -> in -> new Unique(in, true);
             case "unique" -> in -> new Unique(in, part.flag("only_on_same_position", false));
-            case "ngram" ->
-                in -> new NGramTokenFilter(in, part.count("min_gram", 1), part.longestGram(2), keepsOriginal);
+            case "ngram" -> in -> new Grams(in, part.count("min_gram", 1), part.longestGram(2), keepsOriginal);
             case "edge_ngram" -> {
                 UnaryOperator<TokenStream> turn =
                         part.text("side", "front").equals("back") ? ReverseStringFilter::new : in -> in;

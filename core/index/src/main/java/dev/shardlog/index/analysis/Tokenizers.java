@@ -51,6 +51,16 @@ final class Tokenizers {
         };
     }
 
+    /** How far it may read past the start of a word, and then go back. */
+    static int lookaheadOf(Part part) {
+        return switch (part.type()) {
+            case "classic" -> Integer.MAX_VALUE;
+            case "standard", "uax_url_email" ->
+                part.count("max_token_length", StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH);
+            default -> 0;
+        };
+    }
+
     private static Supplier<Tokenizer> stock(String name, Map<String, String> options) {
         return TokenizerFactory.forName(name.replace("_", ""), new HashMap<>(options))::create;
     }

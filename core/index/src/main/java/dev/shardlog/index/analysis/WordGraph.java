@@ -37,7 +37,7 @@ public final class WordGraph extends QueryBuilder {
         super(analyzer);
         this.field = field;
         setAutoGenerateMultiTermSynonymsPhraseQuery(true);
-        setEnableGraphQueries(!(analyzer instanceof ChainAnalyzer chain && chain.isFlat()));
+        setEnableGraphQueries(!(analyzer instanceof GuardedAnalyzer guarded && guarded.isFlat()));
     }
 
     /** For a text that has words. */

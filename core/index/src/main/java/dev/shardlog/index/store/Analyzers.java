@@ -68,7 +68,7 @@ public final class Analyzers {
                 });
     }
 
-    /** The term that a keyword field makes of a value. */
+    /** The term that a keyword field makes of a value: that value, if the normaliser gives up. */
     public static String normalize(@Nullable Analysis normalizer, String value) {
         try {
             return normalizer == null
@@ -76,7 +76,7 @@ public final class Analyzers {
                     : words(normalizer, value, 1).stream()
                             .map(Word::text)
                             .findFirst()
-                            .orElse("");
+                            .orElse(value);
         } catch (IOException impossible) {
             throw new IllegalStateException("a string cannot fail to be read", impossible);
         }

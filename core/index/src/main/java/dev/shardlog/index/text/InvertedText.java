@@ -2,6 +2,7 @@ package dev.shardlog.index.text;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.index.analysis.WorkMeter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class InvertedText {
     private final List<String> ofDocument = new ArrayList<>();
     private final AsciiWords ascii = new AsciiWords();
     private long bytesOfDocument;
+    private long stepsOfDocument;
 
     public boolean has(String name) {
         return fields.containsKey(name);
@@ -64,6 +66,11 @@ public final class InvertedText {
     }
 
     private void analyse(String text, Analyzer analyzer, FieldWords field) {
+        if (stepsOfDocument >= WorkMeter.MOST_STEPS) {
+            return;
+        }
+        WorkMeter meter = WorkMeter.ofThread();
+        long stepsBefore = meter.steps();
         try (TokenStream tokens = analyzer.tokenStream("", text)) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             PositionIncrementAttribute step = tokens.addAttribute(PositionIncrementAttribute.class);
@@ -75,6 +82,7 @@ public final class InvertedText {
             }
             tokens.end();
             field.skip(step.getPositionIncrement());
+            stepsOfDocument += meter.steps() - stepsBefore;
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }
@@ -95,6 +103,7 @@ public final class InvertedText {
         }
         ofDocument.clear();
         bytesOfDocument = 0;
+        stepsOfDocument = 0;
     }
 
     /** @param rest the same documents with their other fields, and with each of these as a text field that has no words */

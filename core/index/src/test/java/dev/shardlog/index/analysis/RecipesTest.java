@@ -147,7 +147,9 @@ class RecipesTest {
     void replacementsThatMultiplyEachOtherStopGrowing() throws IOException {
         String doubling = String.join(
                 ",", Collections.nCopies(20, "{'type':'pattern_replace','pattern':'a','replacement':'aaaaaaaa'}"));
-        assertThat(words("{'char_filter':[" + doubling + "],'tokenizer':'keyword','filter':[" + doubling + "]}", "a"))
+        String recipe = "{'char_filter':[" + doubling + "],'tokenizer':'keyword','filter':[" + doubling + "]}";
+        assertThat(words(recipe, "a")).as("too much work for one character").isEmpty();
+        assertThat(words(recipe, "a" + "b".repeat(30_000)))
                 .singleElement()
                 .satisfies(word -> assertThat(word.text()).hasSizeBetween(1024, IndexWriter.MAX_TERM_LENGTH));
     }
