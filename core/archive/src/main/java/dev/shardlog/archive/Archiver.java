@@ -1,6 +1,7 @@
 package dev.shardlog.archive;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.cluster.AddedBrokers;
 import dev.shardlog.cluster.ArchiveCommand;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
@@ -141,10 +142,11 @@ public final class Archiver {
                 : null;
     }
 
-    /** Whether an answer or a service's first write may be waiting. */
+    /** Whether an answer, an added broker or a service's first write may be waiting. */
     private boolean isAwaited(ClusterState state, ArchiveState archived) {
         return stored == null
                 || !archived.covers(Math.max(ArchiveState.namesVersion(state), ArchiveState.debt(state)))
+                || !AddedBrokers.waiting(state).isEmpty()
                 || !incarnations(stored.state()).equals(incarnations(state));
     }
 

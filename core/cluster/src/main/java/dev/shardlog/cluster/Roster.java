@@ -33,6 +33,9 @@ public final class Roster {
                 throw Failure.conflict("a consumer is named " + member.name() + " already");
             }
             draft.settings = draft.settings.expecting(expected -> expected.put(member.name(), member.role()));
+            if (member.role() == Role.BROKER) {
+                AddedBrokers.add(draft, member.name());
+            }
         }
         if (!member.backend().isEmpty()) {
             BackendSpec spec =
@@ -134,6 +137,10 @@ public final class Roster {
         if (member == null && !draft.replaysOldLog()) {
             // Only its row keeps a name from returning.
             draft.members().put(name, new Member(name, role, "", "", new Address(name, 0), "", 0, Liveness.LOST));
+            if (role == Role.BROKER) {
+                // Recovered metadata may lack its join, and its writes.
+                draft.shards().replaceAll(shard -> shard.with(shard.chain().withLostBroker(name)));
+            }
         }
         List<String> others = draft.settings.expected(role);
         switch (role) {

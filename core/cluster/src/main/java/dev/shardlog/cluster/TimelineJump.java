@@ -77,6 +77,11 @@ public record TimelineJump(
                     expected.put(name, role);
                 }
             });
+            // Rebuilds would wait for such a broker to join.
+            expected.entrySet()
+                    .removeIf(node -> node.getValue() == Role.BROKER
+                            && lost.contains(node.getKey())
+                            && !found.members().containsKey(node.getKey()));
         });
         own.applyTo(draft);
         return draft.finish();

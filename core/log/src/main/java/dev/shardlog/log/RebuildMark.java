@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  */
 public record RebuildMark(int knownEpoch, int knownCopies, int firstNewEpoch, long gap, List<String> lostBrokers) {
     /** So many brokers may have confirmed a write between them. */
-    static final int WRITE_QUORUM = 2;
+    public static final int WRITE_QUORUM = 2;
 
     public boolean acceptsLoss() {
         return gap > 0;

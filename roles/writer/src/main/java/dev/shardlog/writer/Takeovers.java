@@ -137,8 +137,14 @@ final class Takeovers {
                 });
     }
 
-    /** Any object-log service finds what another has stored, but each broker has to be asked. */
+    /** Any object-log service finds what another has stored, but each broker has to be asked, also one whose join the metadata lacks. */
     private static RebuildScope scopeOf(ClusterState state, int shard) {
+        List<String> unheard = state.settings().expected(Role.BROKER).stream()
+                .filter(name -> !state.members().containsKey(name))
+                .toList();
+        if (!unheard.isEmpty()) {
+            throw Failure.retryable(String.join(", ", unheard) + " to join and say what they hold, or to be removed");
+        }
         return new RebuildScope(
                 shard,
                 List.copyOf(state.backends().keySet()),

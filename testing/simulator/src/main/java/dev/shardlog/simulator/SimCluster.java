@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.client.DebtWitness;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.cluster.client.SeenVersion;
@@ -236,6 +237,8 @@ public final class SimCluster {
         metadata.testifyAs(name, seenVersions.getOrDefault(name, Seen.NOTHING));
         metadata.onChange(() -> seenVersions.put(name, metadata.seen()));
         metadata.onChange(() -> lastStates.put(name, metadata.state()));
+        DebtWitness witness = new DebtWitness(node, metadata, name);
+        metadata.onChange(() -> witness.synced(ArchiveState.debt(metadata.state())));
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members));

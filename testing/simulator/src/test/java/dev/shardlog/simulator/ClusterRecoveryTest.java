@@ -182,11 +182,8 @@ final class ClusterRecoveryTest {
     }
 
     @Test
-    @KnownBug(id = "loss-53", failsWith = "the next position")
-    void writesOnBrokersThatTheArchiveNeverHeardOfKeepTheirPositions() {
-        assertThat(nextPositionAfterLosingABackendOf(Role.BROKER))
-                .as("the next position")
-                .isGreaterThan(1);
+    void writesOnBrokersThatTheArchiveNeverHeardOfLeaveAGap() {
+        assertThat(nextPositionAfterLosingABackendOf(Role.BROKER)).isEqualTo(1 + Gap.AFTER_RECOVERY);
     }
 
     /** The backend is added while the archive stalls, and acknowledges position 1. */
@@ -202,6 +199,7 @@ final class ClusterRecoveryTest {
         added.forEach(scene.cluster::turnOff);
         StoppedCluster stopped = losing(scene, Role.METADATA);
         stalled.lift();
+        assertRefuses(scene, stopped, NO_LOSS, "while the archive could not be written");
         stopped.recover(ANY_LOSS);
         start(scene, stopped);
         return scene.open(0).start();

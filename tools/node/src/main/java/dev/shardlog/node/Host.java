@@ -7,6 +7,7 @@ import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.S3Bucket;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.client.DebtWitness;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.cluster.client.SeenVersion;
@@ -83,9 +84,10 @@ public final class Host {
                             loop, network, List.copyOf(node.config().metadata().values()))
                     : new MetadataClient(loop, network, sibling);
             if (sibling == null) {
+                String name = node.config().name();
+                DebtWitness witness = new DebtWitness(loop, metadata, name);
                 metadata.testifyAs(
-                        node.config().name(),
-                        SeenVersion.keep(loop, metadata, node.data().top()));
+                        name, SeenVersion.keep(loop, metadata, node.data().top(), witness::synced));
             }
         }
         return metadata;

@@ -126,16 +126,17 @@ record Assessment(
         }
         List<String> ahead = witnessesOfLostDebt();
         if (!ahead.isEmpty()) {
-            lines.add("Indexes, fields, aliases, tokens, consumers, settings or object logs changed after version "
-                    + state.version()
-                    + " while the archive could not be written, as " + ahead.getFirst()
-                    + " has noted. Those changes are missing, and writes that relied on them may get other outcomes."
-                    + " Writes on an object log that was added then are missing too.");
+            lines.add(
+                    "Indexes, fields, aliases, tokens, consumers, settings, brokers or object logs changed after version "
+                            + state.version()
+                            + " while the archive could not be written, as " + ahead.getFirst()
+                            + " has noted. Those changes are missing, and writes that relied on them may get other outcomes."
+                            + " Writes on brokers or an object log that were added then may be missing too.");
         }
         return lines;
     }
 
-    /** An added object log may have acknowledged writes on that debt, where no rebuild will look. */
+    /** Added brokers or an added object log may have acknowledged writes on that debt, where no rebuild will look. */
     private List<String> witnessesOfLostDebt() {
         return nodes(name -> {
             NodeReport.Stored disk = reportOf(name).disk();

@@ -1,5 +1,6 @@
 package dev.shardlog.cluster.backends;
 
+import dev.shardlog.cluster.AddedBrokers;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -41,6 +42,8 @@ public final class BackendRegistry implements Registry {
     private final ShardOrder lineup = new ShardOrder();
     private Map<String, Member> listed = Map.of();
     private Settings settings = ClusterState.UNCREATED.settings();
+    private Map<String, Stored> values = Map.of();
+    private List<String> waiting = List.of();
     private List<Server> servers = List.of();
 
     public BackendRegistry(Metadata metadata, String backend) {
@@ -53,7 +56,12 @@ public final class BackendRegistry implements Registry {
     public List<Server> servers() {
         ClusterState state = metadata.state();
         Map<String, Member> members = state.members();
-        if (members != listed || state.settings() != settings) {
+        List<String> waitedBefore = waiting;
+        if (state.values() != values || members != listed) {
+            values = state.values();
+            waiting = AddedBrokers.waiting(state);
+        }
+        if (members != listed || state.settings() != settings || !waiting.equals(waitedBefore)) {
             settings = state.settings();
             listed = members;
             List<Server> latest = members.values().stream()
@@ -63,7 +71,9 @@ public final class BackendRegistry implements Registry {
                             member.zone(),
                             member.address(),
                             member.incarnation(),
-                            member.up() && state.isLeaving(member.name()) ? Liveness.DOWN : member.liveness(),
+                            member.up() && (state.isLeaving(member.name()) || waiting.contains(member.name()))
+                                    ? Liveness.DOWN
+                                    : member.liveness(),
                             state.isLeaving(member.name())))
                     .toList();
             servers = latest.equals(servers) ? servers : latest;

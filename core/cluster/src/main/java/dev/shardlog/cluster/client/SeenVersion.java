@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * Keeps the newest version of the metadata that a node has seen, so that its next run takes no
@@ -35,11 +36,13 @@ public final class SeenVersion {
     private final MetadataClient metadata;
     private final Disk disk;
     private final Worker worker;
+    private final LongConsumer debtSynced;
     private Seen stored;
     private long latestDebt;
     private boolean busy;
 
-    private SeenVersion(Loop loop, MetadataClient metadata, Disk disk, Seen stored) {
+    private SeenVersion(Loop loop, MetadataClient metadata, Disk disk, Seen stored, LongConsumer debtSynced) {
+        this.debtSynced = debtSynced;
         this.loop = loop;
         this.metadata = metadata;
         this.disk = disk;
@@ -48,10 +51,10 @@ public final class SeenVersion {
         this.latestDebt = readDebt(disk);
     }
 
-    /** Keeps the file up to date from now on. Returns what earlier runs left in it. */
-    public static Seen keep(Loop loop, MetadataClient metadata, Disk disk) {
+    /** Keeps the file up to date from now on, and tells which debt it has. Returns what earlier runs left in it. */
+    public static Seen keep(Loop loop, MetadataClient metadata, Disk disk, LongConsumer debtSynced) {
         Seen earlier = read(disk);
-        metadata.onChange(new SeenVersion(loop, metadata, disk, earlier)::update);
+        metadata.onChange(new SeenVersion(loop, metadata, disk, earlier, debtSynced)::update);
         return earlier;
     }
 
@@ -105,7 +108,10 @@ public final class SeenVersion {
         long archived = ArchiveState.of(metadata.state()).archivedVersion();
         boolean isNew = stored.equals(Seen.NOTHING);
         loop.after(
-                worker.run(() -> write(seen, debt, archived, isNew)).thenRun(() -> stored = seen),
+                worker.run(() -> write(seen, debt, archived, isNew)).thenRun(() -> {
+                    stored = seen;
+                    debtSynced.accept(debt);
+                }),
                 () -> loop.schedule(metadata.members().size() == 1 ? GAP_FOR_LONE_MEMBER : GAP, () -> {
                     busy = false;
                     update();

@@ -6,6 +6,7 @@ import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.Status.NodeView;
 import dev.shardlog.client.api.Switching;
+import dev.shardlog.cluster.AddedBrokers;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
@@ -176,6 +177,11 @@ final class Diagnosis {
                 .mapToLong(node -> node.getValue().figures().getOrDefault(Condition.ARCHIVE_LAG_MILLIS, 0L))
                 .max()
                 .orElse(0);
+        List<String> added = AddedBrokers.waiting(state);
+        if (!added.isEmpty()) {
+            return List.of("the metadata's archive in the bucket lacks " + String.join(", ", added)
+                    + ". An added broker takes no writes until the archive or two older brokers have noted it");
+        }
         if (ArchiveState.isInDebt(state)) {
             return List.of("the metadata's archive in the bucket lacks changes that a recovery would need");
         }
