@@ -22,6 +22,19 @@
 
 **Every run missed its checks.** The first two of each version also reported a broken promise. Which one was not kept, but those four are exactly the runs in which the generator passed its limit of 50 ms of lateness, which counts as one.
 
+With the quicker gets (003e7f87), by the same method:
+
+| | 0.4.0 | 003e7f87 |
+|---|---|---|
+| Query p99, ms | 3,836, 2,041, 1,480 | 385, 904, 786 |
+| Failed queries, % | 0.65, 0.23, 0.06 | 0, 0.16, 0.07 |
+| Until text is searchable, worst second's p99, s | 9.3, 9.0, 6.1 | 4.4, 6.3, 5.6 |
+| Until a price shows, p99, s | 6.2, 5.8, 3.1 | 2.5, 4.0, 3.6 |
+| Indexers' cores | 15.0, 15.4, 15.3 | 11.6, 12.0, 11.7 |
+| Writers' cores | 3.7, 3.8, 4.0 | 4.7, 4.7, 4.6 |
+
+The indexers' cores went to searching (3.4), applying (2.3), the event loop (1.6), HTTP (1.2), the compiler (0.9), inverting (0.6), the collector (0.5) and merging (0.4).
+
 **Wrong guess.** A quarter less CPU for the indexers was expected to end the tail. In the one pair with a quiet host, the new code's query p99 was no better, although the machine had 9 idle cores on average.
 
 **Leads.**

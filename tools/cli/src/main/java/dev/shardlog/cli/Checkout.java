@@ -4,16 +4,11 @@ import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The sources that this command was built from. */
 record Checkout(Path root) {
-    private static final int REPORT_DEPTH = 6;
-    private static final int REPORT_LINES = 25;
-
     static Checkout find() {
         Path root = Path.of(System.getProperty("shardlog.root", "."));
         if (!Files.exists(root.resolve("pom.xml"))) {
@@ -30,24 +25,5 @@ record Checkout(Path root) {
                 new ProcessBuilder(command).directory(root.toFile()).inheritIO();
         builder.environment().remove("CLASSPATH");
         return builder.start().waitFor() == 0;
-    }
-
-    /** The first lines of each report of a test class that has failed. */
-    List<String> failedTestsSince(Instant start) throws IOException {
-        List<String> lines = new ArrayList<>();
-        try (Stream<Path> reports = Files.find(
-                root,
-                REPORT_DEPTH,
-                (path, file) -> path.toString().matches(".*/surefire-reports/[^/]*[.]txt")
-                        && file.lastModifiedTime().toInstant().isAfter(start))) {
-            for (Path report : reports.toList()) {
-                Files.readString(report)
-                        .lines()
-                        .dropWhile(line -> !line.contains("<<<"))
-                        .limit(REPORT_LINES)
-                        .forEach(lines::add);
-            }
-        }
-        return lines;
     }
 }

@@ -4,20 +4,13 @@ import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "test", description = "Run the linters and the tests of this checkout.")
 final class TestCommand extends CliCommand {
-    private static final int MAX_MODULES_AT_ONCE = 6;
-
-    /** A module's test classes run side by side, in one JVM for this many cores. Each has a heap of 2 GB. */
-    private static final int CORES_PER_JVM = 8;
-
-    private static final int MAX_JVMS_PER_MODULE = 4;
+    private static final int MAX_MODULES_AT_ONCE = 8;
 
     /**
      * Leaves out about five sixths of the tests' time. It is off because those tests hold the random faults and the real
@@ -40,21 +33,20 @@ final class TestCommand extends CliCommand {
             throw Failure.invalid("give either --all or --quick");
         }
         int cores = Runtime.getRuntime().availableProcessors();
-        List<String> maven = new ArrayList<>(List.of(
-                "--fail-at-end",
-                "-T" + Math.min(MAX_MODULES_AT_ONCE, cores),
-                "-DforkCount=" + Math.clamp(cores / CORES_PER_JVM, 1, MAX_JVMS_PER_MODULE),
-                "-Plint"));
-        if (all || quick) {
-            maven.add("-DexcludedGroups=" + (quick ? "outside,slow" : ""));
-        }
-        maven.add("verify");
         Checkout checkout = Checkout.find();
-        Instant start = Instant.now();
-        if (!checkout.maven(maven)) {
-            // Maven's own account of a failure lies far up, among the output of the modules that went on.
-            checkout.failedTestsSince(start).forEach(out::println);
-            throw Failure.invalid("a linter or a test failed");
+        if (!checkout.maven(List.of(
+                "-q", "--fail-at-end", "-T" + Math.min(MAX_MODULES_AT_ONCE, cores), "-Plint", "test-compile"))) {
+            throw Failure.invalid("a linter or the compiler failed");
+        }
+        List<String> excludedTags = all ? List.of() : quick ? List.of("outside", "slow") : List.of("outside");
+        List<TestClass> failed = new TestRun(cores, excludedTags, out).failuresOf(TestClass.allIn(checkout));
+        for (TestClass test : failed) {
+            out.println("FAILED " + test.name() + "; all its output is in " + test.output());
+            test.failureLines().forEach(out::println);
+        }
+        if (!failed.isEmpty()) {
+            throw Failure.invalid(
+                    "tests failed: " + failed.stream().map(TestClass::name).toList());
         }
         out.println("Every linter and test passed.");
     }

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the commands against real processes. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("slow")
+@Tag("longest")
 class EndToEndTest {
     private static final int SHARDS = 4;
     private static final List<String> THERE_AND_BACK = List.of("brokers", "objects", "brokers");

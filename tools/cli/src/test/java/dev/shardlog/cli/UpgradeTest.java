@@ -37,6 +37,7 @@ import tools.jackson.databind.JsonNode;
  */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("slow")
+@Tag("longest")
 class UpgradeTest {
     @TempDir
     Path dir;
