@@ -32,8 +32,8 @@ The simulator's disasters check indexes' contents only where no gap arises, whic
 | Lead | Verdict |
 |---|---|
 | A backend or brokers that were added during an outage of the bucket are not surveyed | Real. Fixed for an object log ([loss-52](bugs/loss-52.md)), and for brokers ([loss-53](bugs/loss-53.md)) |
-| Old copies of two brokers' disks count as present | Real and open, beyond the faults that are survived: [loss-54](bugs/loss-54.md) |
-| A hole that is older than the retention passes for cleanup, although a consumer has not passed it | Not on objects, where a segment that the archive has as ended stays in the chain. Real and open on brokers, with two old disks: [loss-55](bugs/loss-55.md) |
+| Old copies of two brokers' disks count as present | Real, beyond the faults that are survived, and fixed since: [loss-54](bugs/loss-54.md) |
+| A hole that is older than the retention passes for cleanup, although a consumer has not passed it | Not on objects, where a segment that the archive has as ended stays in the chain. Real, and fixed since, on brokers, with two old disks: [loss-55](bugs/loss-55.md) |
 | A saved `node.yaml` leads `recover` to the bucket from before `move-bucket` | Nodes' disks expose it. With none left there is still a gap, but the list of losses says too little: [loss-56](bugs/loss-56.md), fixed since |
 
 ## A seed whose trial was wrong

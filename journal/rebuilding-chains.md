@@ -19,7 +19,7 @@ It assumed that every block is still there. These came from reading the code aga
 - **Segments move between brokers.** The placement in the origin only shows which servers must be asked. The survey places a segment where its blocks are.
 - **All brokers but one is too few.** All have restarted, and one of those that answer may have an old disk. The survey hears every broker that is not declared lost.
 - **A roll starts beyond what is durable,** so a hole before it may be cleanup's work, or writes that never landed. A batch that is sent during a roll says so, and a roll begins only once the old segment has its checkpoint.
-- **A hole is not always cleanup's.** Starting the chain after it gives up all before, so one that is younger than the retention stops the shard.
+- **A hole is not always cleanup's.** Starting the chain after it gives up all before, so one that is younger than the retention stops the shard. An older one now becomes a gap ([loss-55](bugs/loss-55.md)).
 
 ## Gaps
 

@@ -49,3 +49,6 @@ It always heeds the recorded tails, because a broker can answer a seal before th
 
 Both disks are old or lost, nobody has seen the write, and its writer stopped before the members had word of it. Everything is then as it would be had the write never been sent.
 `noPositionOfTheLastSecondIsGivenAgainAfterAnOldAndAnEmptyDisk` is expected to fail.
+
+The metadata's word can be lost too, if its disks are lost while the archive is behind ([loss-54](loss-54.md)). Other nodes note that word within another second. If none has, or `recover` sees none of those disks,
+the bucket and the brokers hold just what they would had the brokers been down. `aFallbackKeepsItsPositionsWhenEveryWitnessIsGoneAndNoLossWasAccepted` is expected to fail. With `--accept-loss` no position is given again.

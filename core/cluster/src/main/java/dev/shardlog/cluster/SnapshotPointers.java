@@ -37,6 +37,16 @@ public final class SnapshotPointers {
                 .orElse(0L);
     }
 
+    /** The least position from which any new replica reads a shard, or {@link Long#MAX_VALUE} if it has no partition. */
+    public static long leastPositionOf(ClusterState state, int shard) {
+        return state.layout()
+                .all()
+                .filter(each -> each.shards().contains(shard))
+                .mapToLong(each -> positionOf(state, each.id(), shard))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     private static long positionIn(byte[] pointer, Partition partition, int shard) {
         long[] positions = Wire.decode(pointer, Standing.class).positions();
         return positions == null ? 0 : positions[partition.shards().indexOf(shard)];

@@ -55,7 +55,7 @@ public record TimelineJump(
     }
 
     /** @param own the changes to values that other modules keep, and the line for the history */
-    public ClusterState firstState(Command own) {
+    public ClusterState firstState(Command... own) {
         // Chains are marked first. A lost writer's shards get new epochs, which would make its last segments dead.
         ClusterState state = withCountersJumped();
         for (Member member : found.members().values()) {
@@ -83,7 +83,9 @@ public record TimelineJump(
                             && lost.contains(node.getKey())
                             && !found.members().containsKey(node.getKey()));
         });
-        own.applyTo(draft);
+        for (Command command : own) {
+            command.applyTo(draft);
+        }
         return draft.finish();
     }
 

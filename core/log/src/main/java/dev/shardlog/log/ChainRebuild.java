@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * shard may have gained segments, and its known ones may have been moved or cleaned up. {@link EpochJoin} has the rules for the
  * new ones.
  *
- * <p>Positions that are found nowhere become a {@link Gap} if an operator has accepted a loss. Otherwise only cleanup can have taken
- * them, and the chain starts after them.
+ * <p>Positions that are found nowhere become a {@link Gap} if an operator has accepted a loss. Otherwise the shard waits for
+ * them, unless cleanup may have taken them.
  */
 final class ChainRebuild {
     private static final String ACCEPT = "run 'recover --accept-loss' to go on without";
@@ -193,8 +193,16 @@ final class ChainRebuild {
         }
     }
 
-    /** Backends free what was trimmed in any order, so remains may lie before the last hole. */
+    /**
+     * Backends free what was trimmed in any order, so writes before a hole may be mere remains. But brokers with old disks leave the
+     * same hole. So it becomes a gap, and cleanup decides anew about those writes.
+     */
     private List<Segment> afterCleanup(List<Segment> segments) {
+        long oldestWrite = segments.stream()
+                .filter(segment -> segment.reach() > segment.start())
+                .mapToLong(Segment::start)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
         for (int at = segments.size() - 1; at > 0; at--) {
             Segment before = segments.get(at - 1);
             Segment next = segments.get(at);
@@ -205,7 +213,10 @@ final class ChainRebuild {
                         chain.find(next.id()) == null
                                 ? requireNonNull(recent.get(next.id())).timestamp()
                                 : requireNonNull(before.end()).atMicros());
-                return segments.subList(at, segments.size());
+                if (hole.from() <= oldestWrite) {
+                    return segments.subList(at, segments.size());
+                }
+                requireIndexed(hole);
             }
         }
         return segments;
@@ -220,7 +231,15 @@ final class ChainRebuild {
                         && found.origin().epoch().start() == hole.to());
     }
 
-    /** Starting after a hole gives up all before it, so one that cleanup cannot have made must not pass for its work. */
+    /** Indexers release log only once the archive has a snapshot beyond it. Replicas would skip any other hole without a word. */
+    private void requireIndexed(Gap hole) {
+        if (scope.indexed() < hole.to()) {
+            throw waitFor("positions " + hole.from() + "-" + (hole.to() - 1)
+                    + ", which no backend has, and which no snapshot has passed. Restore them, or " + ACCEPT);
+        }
+    }
+
+    /** A hole that cleanup cannot have made must not pass for its work. */
     private void requireExpired(Gap hole, long writtenMicros) {
         long ageMicros = nowMicros - writtenMicros;
         if (ageMicros >= 0 && ageMicros < TimeUnit.MICROSECONDS.convert(scope.retention())) {

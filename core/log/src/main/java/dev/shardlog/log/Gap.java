@@ -3,8 +3,8 @@ package dev.shardlog.log;
 import dev.shardlog.runtime.Failure;
 
 /**
- * Positions that a shard's log skips, because they may have been given to writes that are lost. Only a loss that an operator has
- * accepted leaves one. It lies between the end of one segment and the start of the next.
+ * Positions that a shard's log skips, because they may have been given to writes that are lost. A loss that an operator has
+ * accepted leaves one, and so do expired writes that a rebuild finds missing. It lies between the end of one segment and the start of the next.
  *
  * @param to the position at which the log goes on
  */
@@ -20,7 +20,7 @@ public record Gap(long from, long to) {
         return new Failure(
                 Failure.Kind.GONE,
                 "shard " + shard + " skips positions " + from + "-" + (to - 1)
-                        + " after an accepted loss; its log goes on at position " + to);
+                        + ", whose writes are gone; its log goes on at position " + to);
     }
 
     public boolean contains(long position) {

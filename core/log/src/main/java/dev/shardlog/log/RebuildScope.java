@@ -9,5 +9,7 @@ import java.util.function.Predicate;
  *
  * @param backends all that the shard may have written to
  * @param isCovered whether their surveys see what was stored in a place. The lost history may have added backends and brokers
+ * @param indexed the position from which new replicas read the shard; {@link Long#MAX_VALUE} if it has no indexers
  */
-public record RebuildScope(int shard, List<String> backends, Predicate<Destination> isCovered, Duration retention) {}
+public record RebuildScope(
+        int shard, List<String> backends, Predicate<Destination> isCovered, Duration retention, long indexed) {}

@@ -15,10 +15,11 @@ class ChainRebuildTest extends ShardInMemory {
 
     private final Chain archived = chain;
     private boolean knowsAllPlaces = true;
+    private long indexed = Long.MAX_VALUE;
 
     private void recover(Chain from, boolean acceptsLoss) {
         chain = from.recovering(chain.epoch() + 1000, 1000, acceptsLoss).nextEpoch();
-        RebuildScope scope = new RebuildScope(0, List.of(HERE.backend()), place -> knowsAllPlaces, RETENTION);
+        RebuildScope scope = new RebuildScope(0, List.of(HERE.backend()), place -> knowsAllPlaces, RETENTION, indexed);
         resume(world.await(takeover().rebuild(scope)));
     }
 
@@ -104,6 +105,21 @@ class ChainRebuildTest extends ShardInMemory {
         recover(archived, false);
         assertThat(chain.head()).isEqualTo(1);
         assertThat(write()).isEqualTo(2);
+    }
+
+    @Test
+    void anExpiredHoleCostsNoWriteBeforeItAndWaitsForASnapshot() {
+        writeAndRoll();
+        segments.remove(writeAndRoll());
+        write();
+        world.runFor(RETENTION.multipliedBy(2));
+        indexed = 1;
+        assertThatThrownBy(() -> recover(archived, false)).hasMessageContainingAll("positions 1-1", "no snapshot");
+        indexed = 2;
+        recover(archived, false);
+        assertThat(chain.head()).isZero();
+        assertThat(chain.gaps()).containsExactly(new Gap(1, 2));
+        assertThat(write()).isEqualTo(3);
     }
 
     @Test

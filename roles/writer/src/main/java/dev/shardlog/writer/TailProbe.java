@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.KnownEnds;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.reader.AskApplied;
@@ -100,6 +101,10 @@ final class TailProbe {
     /** The same for a tail from a bucket or from disks. That is part of ordinary failovers, so it hears only those who answer at once. */
     CompletableFuture<Done> requireNoneBeyondStored(long end, int shard, ClusterState state, String missing) {
         List<CompletableFuture<Sighting>> asked = askConsumers(shard, state);
+        if (state.shard(shard).chain().isRebuilding()) {
+            asked.add(completedFuture(
+                    new Sighting(KnownEnds.gatheredIn(state).of(shard), "a node's disk notes that they were written")));
+        }
         state.members(Role.WRITER).stream()
                 .filter(Member::up)
                 .forEach(writer -> asked.add(askBriefly(writer, new LastReleased(shard), ACKNOWLEDGED)));

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.ChainReader;
@@ -152,7 +153,8 @@ final class Takeovers {
                         && (state.backend(place.backend()).servedBy() != Role.BROKER
                                 || place.placement().holders().stream()
                                         .allMatch(holder -> state.members().containsKey(holder.name()))),
-                Duration.ofMillis(state.settings().retentionMillis()));
+                Duration.ofMillis(state.settings().retentionMillis()),
+                SnapshotPointers.leastPositionOf(state, shard));
     }
 
     /** Many shards that have been stuck for long share a rate of attempts. */

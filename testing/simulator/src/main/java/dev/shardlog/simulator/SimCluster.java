@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.backends.KnownEnds;
 import dev.shardlog.cluster.client.DebtWitness;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
@@ -269,7 +270,11 @@ public final class SimCluster {
         Seen seen = seenVersions.getOrDefault(name, Seen.NOTHING);
         ClusterState last = seen.version() == 0 ? ClusterState.UNCREATED : requireNonNull(lastStates.get(name));
         return new NodeReport.Stored(
-                seen, ArchiveState.of(last).archivedVersion(), ArchiveState.debt(last), seen.version() > 0);
+                seen,
+                ArchiveState.of(last).archivedVersion(),
+                ArchiveState.debt(last),
+                seen.version() > 0,
+                last.version() == seen.version() ? KnownEnds.shownBy(last) : KnownEnds.NONE);
     }
 
     /** Kills these nodes, and lets no fault that ends start them, until the next call. */

@@ -8,14 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.documents.mapping.Deletion;
 import dev.shardlog.log.Gap;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.recovery.Declarations;
 import dev.shardlog.runtime.Futures;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import java.time.Duration;
@@ -23,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -35,17 +32,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What {@code recover} refuses, and what it makes of the disks that are left. */
 @Tag("slow")
 final class ClusterRecoveryTest {
-    private static final Declarations NO_LOSS = new Declarations(Set.of(), Set.of(), false);
-    private static final Declarations ANY_LOSS = new Declarations(Set.of(), Set.of(), true);
+    static final Declarations NO_LOSS = new Declarations(Set.of(), Set.of(), false);
+    static final Declarations ANY_LOSS = new Declarations(Set.of(), Set.of(), true);
 
-    private static Scene written(String backend, int indexers) {
+    static Scene written(String backend, int indexers) {
         Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, indexers, Duration.ofHours(1)), backend);
         scene.call(0).await();
         scene.runMillis(3000);
         return scene;
     }
 
-    private static StoppedCluster stopAllBut(Scene scene, String... silent) {
+    static StoppedCluster stopAllBut(Scene scene, String... silent) {
         return new StoppedCluster(
                 scene.cluster,
                 scene.cluster.names().stream()
@@ -53,13 +50,13 @@ final class ClusterRecoveryTest {
                         .toList());
     }
 
-    private static StoppedCluster losing(Scene scene, Role... roles) {
+    static StoppedCluster losing(Scene scene, Role... roles) {
         StoppedCluster stopped = stopAllBut(scene);
         scene.cluster.names(roles).forEach(stopped::wipe);
         return stopped;
     }
 
-    private static void start(Scene scene, StoppedCluster stopped) {
+    static void start(Scene scene, StoppedCluster stopped) {
         stopped.start();
         scene.clients.reconnect();
         scene.cluster.awaitGreen();
@@ -205,56 +202,13 @@ final class ClusterRecoveryTest {
         return scene.open(0).start();
     }
 
-    @Test
-    @KnownBug(id = "loss-54", failsWith = "the next position")
-    void aFallbackThatOnlyTwoRewoundBrokersHadKeepsItsPositions() {
-        Scene scene = written(OBJECTS, 0);
-        Consumer<StoppedCluster> rewind = copyTwoBrokersAndKillTheThird(scene);
-        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
-        assertThat(scene.call(0).await().position()).isEqualTo(1);
-        StoppedCluster stopped = losing(scene, Role.METADATA);
-        rewind.accept(stopped);
-        outage.lift();
-        stopped.recover(ANY_LOSS);
-        start(scene, stopped);
-        assertThat(scene.open(0).start()).as("the next position").isGreaterThan(1);
-    }
-
-    @Test
-    @KnownBug(id = "loss-55", failsWith = "the head of the log")
-    void anOldSegmentThatTwoRewoundBrokersLackDoesNotPassForCleanedUp() {
-        Scene scene = withShortRetentionAndAConsumer(OBJECTS);
-        Consumer<StoppedCluster> rewind = copyTwoBrokersAndKillTheThird(scene);
-        writeAcrossSwitchesAndWait(scene, BROKERS, OBJECTS);
-        StoppedCluster stopped = losing(scene, Role.METADATA);
-        rewind.accept(stopped);
-        stopped.recover(ANY_LOSS);
-        stopped.start();
-        scene.clients.reconnect();
-        scene.runMillis(20_000);
-        assertThat(scene.shard(0).chain().head()).as("the head of the log").isZero();
-    }
-
-    /** Gives what puts the copies back. */
-    private static Consumer<StoppedCluster> copyTwoBrokersAndKillTheThird(Scene scene) {
-        scene.cluster.node("broker-3").kill();
-        Seen then = scene.cluster.storedBy("broker-1").seen();
-        Map<String, SimDisk> old = new TreeMap<>();
-        List.of("broker-1", "broker-2")
-                .forEach(name -> old.put(name, scene.cluster.node(name).disk().copy()));
-        return stopped -> old.forEach((name, disk) -> {
-            stopped.replaceDisk(name, disk);
-            scene.cluster.rewindSeenVersion(name, then);
-        });
-    }
-
-    private static Scene withShortRetentionAndAConsumer(String backend) {
+    static Scene withShortRetentionAndAConsumer(String backend) {
         Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 1, Duration.ofSeconds(5)), backend);
         new Http(scene.cluster, "shop").await("PUT /_log/consumers/audit", "");
         return scene;
     }
 
-    private static void writeAcrossSwitchesAndWait(Scene scene, String... backends) {
+    static void writeAcrossSwitchesAndWait(Scene scene, String... backends) {
         for (String next : backends) {
             scene.call(0).await();
             scene.switchTo(next);
@@ -287,7 +241,7 @@ final class ClusterRecoveryTest {
         Scene scene = written(OBJECTS, 0);
         StoppedCluster stopped = losing(scene, Role.METADATA);
         scene.cluster.bucket().keys("log/").forEach(scene.cluster.bucket()::lose);
-        assertThat(stopped.recover(ANY_LOSS).gap()).isFalse();
+        assertThat(stopped.recover(NO_LOSS).gap()).isFalse();
         stopped.start();
         scene.clients.reconnect();
         scene.runMillis(20_000);

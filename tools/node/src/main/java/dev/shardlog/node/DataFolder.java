@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.client.SeenEnds;
 import dev.shardlog.cluster.client.SeenVersion;
 import dev.shardlog.host.FolderDisk;
 import dev.shardlog.node.config.NodeConfig;
@@ -26,6 +27,7 @@ import java.time.Duration;
  * lock               locked while a process uses the folder
  * owner, owner.copy  the {@link FolderLabel}
  * seen-version       the {@link dev.shardlog.cluster.client.SeenVersion}
+ * seen-ends          the {@link SeenEnds}
  * state/             the role's files
  * </pre>
  */
@@ -82,7 +84,8 @@ public final class DataFolder implements AutoCloseable {
                 seen,
                 SeenVersion.readArchived(top),
                 SeenVersion.readDebt(top),
-                seen.version() > 0 && !disk().list().isEmpty());
+                seen.version() > 0 && !disk().list().isEmpty(),
+                SeenEnds.read(top));
     }
 
     /** The folder itself. */

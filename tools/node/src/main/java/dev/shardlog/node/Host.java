@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.client.DebtWitness;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
+import dev.shardlog.cluster.client.SeenEnds;
 import dev.shardlog.cluster.client.SeenVersion;
 import dev.shardlog.gateway.TokenBook;
 import dev.shardlog.host.EventLoop;
@@ -86,6 +87,7 @@ public final class Host {
             if (sibling == null) {
                 String name = node.config().name();
                 DebtWitness witness = new DebtWitness(loop, metadata, name);
+                SeenEnds.keep(loop, metadata, node.data().top());
                 metadata.testifyAs(
                         name, SeenVersion.keep(loop, metadata, node.data().top(), witness::synced));
             }

@@ -26,6 +26,7 @@ import java.util.function.Predicate;
  * @param reports one for each of those
  * @param archived whether the bucket has the archive as far as this state knows it
  * @param left whether the cluster has moved from that bucket to another
+ * @param last whether the members' disks show that no state came after it
  */
 record Assessment(
         ClusterState state,
@@ -34,6 +35,7 @@ record Assessment(
         Map<String, NodeReport> reports,
         boolean archived,
         boolean left,
+        boolean last,
         Declarations declared) {
 
     /** Throws if the old cluster may still work, if starting a broker could avoid a loss, or if a loss has not been accepted. */
@@ -79,18 +81,31 @@ record Assessment(
     Set<Integer> shardsNeedingGap() {
         boolean all = !archived
                 || left
+                || acceptsUnseenLoss()
                 || !declared.cutOff().isEmpty()
                 || !missingBrokers().isEmpty()
                 || !witnessesOfLostDebt().isEmpty();
         return Set.copyOf(all ? state.shardNumbers() : givenUpShards());
     }
 
+    /**
+     * An old copy of a broker's disk looks like that of a broker which was down, and the lost metadata may have been the only witness.
+     * So an operator who accepts a loss gets a gap, unless the metadata is whole.
+     */
+    private boolean acceptsUnseenLoss() {
+        return declared.acceptsLoss() && !(last && hasRun());
+    }
+
+    /** False for the state that a recovery has only just made. */
+    private boolean hasRun() {
+        return Recoveries.of(state).jumps().stream().noneMatch(jump -> jump.to() == state.version());
+    }
+
     /** Those that the cluster could not rebuild after an earlier recovery, if the operator now accepts their loss. */
     private List<Integer> givenUpShards() {
-        boolean hasRun = Recoveries.of(state).jumps().stream().noneMatch(jump -> jump.to() == state.version());
         return state.shards().stream()
                 .filter(shard ->
-                        declared.acceptsLoss() && hasRun && shard.chain().isRebuilding())
+                        declared.acceptsLoss() && hasRun() && shard.chain().isRebuilding())
                 .map(Shard::number)
                 .toList();
     }

@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.TimelineJump;
+import dev.shardlog.cluster.backends.KnownEnds;
 import dev.shardlog.documents.mapping.RecoveredNames;
 import dev.shardlog.metadata.MemberDisks;
 import dev.shardlog.protocol.ProducerId;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,6 +139,7 @@ public final class ClusterRecovery {
                                     reports,
                                     archived != null && archived.whole() && sources.archiveReaches(reports.values()),
                                     left,
+                                    sources.isLast(best.state(), seen),
                                     declared))
                             : Futures.all(inspected).thenCompose(done -> gather(archived, left));
                 });
@@ -151,11 +154,11 @@ public final class ClusterRecovery {
     }
 
     private Set<Seen> seenByNodes() {
-        return reports.values().stream()
-                .map(NodeReport::disk)
-                .filter(Objects::nonNull)
-                .map(NodeReport.Stored::seen)
-                .collect(Collectors.toSet());
+        return nodesDisks().map(NodeReport.Stored::seen).collect(Collectors.toSet());
+    }
+
+    private Stream<NodeReport.Stored> nodesDisks() {
+        return reports.values().stream().map(NodeReport::disk).filter(Objects::nonNull);
     }
 
     private CompletableFuture<Result> begin(int timeline, Assessment assessment, long nowMicros) {
@@ -168,10 +171,12 @@ public final class ClusterRecovery {
                 configured,
                 declared.givenUp());
         String event = "recovered version " + found.version() + " from " + assessment.source()
-                + (assessment.losses().isEmpty() ? "" : ", and accepted a loss");
+                + (assessment.shardsNeedingGap().isEmpty() ? "" : ", and accepted a loss");
         Command names = RecoveredNames.command(
                 jump, new ProducerId(nowMicros, loop.random().nextLong()));
-        ClusterState first = jump.firstState(new Command.Signed("recover", nowMicros, new Command.Noted(event, names)));
+        KnownEnds ends = nodesDisks().map(NodeReport.Stored::ends).reduce(KnownEnds.NONE, KnownEnds::max);
+        ClusterState first = jump.firstState(
+                new Command.Signed("recover", nowMicros, new Command.Noted(event, names)), ends.gatherInto(found));
         boolean gap = first.shards().stream()
                 .anyMatch(
                         shard -> Objects.requireNonNull(shard.chain().rebuild()).acceptsLoss());

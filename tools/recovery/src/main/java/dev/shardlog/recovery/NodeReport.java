@@ -1,6 +1,7 @@
 package dev.shardlog.recovery;
 
 import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.backends.KnownEnds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public record NodeReport(Activity activity, @Nullable Stored disk) {
      * @param archived the version that the archive had reached by then
      * @param needed the version that the node knows some answer to rest on, although it was not archived; or 0
      * @param used false if the disk has been emptied since the node last served
+     * @param ends how far the node has seen each shard's log reach
      */
-    public record Stored(Seen seen, long archived, long needed, boolean used) {}
+    public record Stored(Seen seen, long archived, long needed, boolean used, KnownEnds ends) {}
 }

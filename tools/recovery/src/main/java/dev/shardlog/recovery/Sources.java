@@ -3,6 +3,8 @@ package dev.shardlog.recovery;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Eras;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Seen;
 import dev.shardlog.runtime.Failure;
 import java.util.Collection;
 import java.util.Comparator;
@@ -34,6 +36,15 @@ record Sources(@Nullable ClusterState archived, Map<String, ClusterState> onDisk
                         .thenComparingLong(source -> source.state().version()))
                 .orElseThrow(() -> new Failure(
                         Failure.Kind.NOT_FOUND, "neither the bucket nor a member's disk has this cluster's metadata"));
+    }
+
+    /** Whether most members' disks have kept up with the archive, and no node has seen more than this state. */
+    boolean isLast(ClusterState best, Collection<Seen> seen) {
+        long current = onDisks.values().stream()
+                .filter(disk -> archived == null || Eras.includes(disk, Eras.seen(archived)))
+                .count();
+        return 2 * current > best.settings().expected(Role.METADATA).size()
+                && seen.stream().allMatch(each -> Eras.includes(best, each));
     }
 
     /** Whether the bucket has the archive as far as any disk knows it to reach. */
