@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * layouts. If none does, it takes the present layout. Otherwise it keeps the one whose entries are there. Should an index of
  * that one have been deleted, the rest becomes a request of its own, under a producer that every node derives alike.
  *
+ * <p>A named producer's request always asks, and asks every shard. So it cannot follow one that is there only in part, or take the
+ * sequence of another, which would leave the name's next holder a wrong {@link ProducerProgress}.
+ *
  * <p>Each step depends only on the version of the aliases and on entries that are released, so nodes with one version
  * agree. A node that meets a later version starts again.
  */
@@ -127,19 +130,42 @@ final class Delivery {
     }
 
     private CompletableFuture<Done> deliver(ProducerId producer, Layout present) {
-        if (hasIndexes()
+        if (!request.isNamed()
+                && hasIndexes()
                 && names.stream().allMatch(name -> aliases.formerOf(name).isEmpty())) {
             return send(producer, present, present.parts());
         }
         return inquire(producer).thenCompose(found -> {
             if (found.values().stream().allMatch(last -> last.sequence() < request.sequence())) {
-                return send(producer, present, present.parts());
+                return request.isNamed()
+                        ? beginNamed(producer, present, found)
+                        : send(producer, present, present.parts());
             }
             List<Last> logged = found.values().stream()
                     .filter(last -> last.sequence() == request.sequence())
                     .toList();
             return offload(() -> layoutOf(logged)).thenCompose(layout -> complete(producer, layout, found));
         });
+    }
+
+    /** It sends nothing unless every write has an index, since the request would count as whole without the others. */
+    private CompletableFuture<Done> beginNamed(ProducerId producer, Layout present, Map<Integer, Last> found) {
+        boolean isRest = !producer.equals(request.producer());
+        return (isRest
+                        ? completedFuture(new ProducerProgress(0, null))
+                        : ProducerProgress.of(producer, found, this::inquire))
+                .thenCompose(progress -> {
+                    Long pending = progress.pending();
+                    if (pending != null) {
+                        throw ProducerProgress.unfinished(pending);
+                    }
+                    for (String name : names) {
+                        if (aliases.indexOf(name) == null) {
+                            throw isRest ? Aliases.lostWriteIndex(name) : Aliases.noWriteIndex(name);
+                        }
+                    }
+                    return send(producer, present, present.parts());
+                });
     }
 
     /** Gets the acks of the parts that are in the log, and then sends the others. */
@@ -175,8 +201,8 @@ final class Delivery {
         UsedNames homeless = UsedNames.of(
                 names.stream().filter(name -> aliases.indexOf(name) == null).collect(toSet()));
         return offload(this::shardsOfEveryLayout)
-                .thenCompose(
-                        asked -> router.inquire(producer, asked, aliases.version(), homeless, request.deadlineNs()))
+                .thenCompose(asked -> router.inquire(
+                        producer, request.epoch(), asked, aliases.version(), homeless, request.deadlineNs()))
                 .thenApply(found -> {
                     if (isOutdated()) {
                         throw outdated();
@@ -201,7 +227,7 @@ final class Delivery {
     /** A refusal for want of a write index has to rest on the latest aliases, so it asks every shard too. */
     private BitSet shardsOfEveryLayout() {
         BitSet all = new BitSet();
-        if (!hasIndexes() || !names.stream().allMatch(aliases::isComplete)) {
+        if (request.isNamed() || !hasIndexes() || !names.stream().allMatch(aliases::isComplete)) {
             all.set(0, shards);
         }
         for (long version : versions()) {
@@ -250,7 +276,10 @@ final class Delivery {
         boolean mayBeReused = request.sender() == Numbered.Sender.CLIENT
                 && !request.producer().isKey();
         return new Layout(
-                writes, mayBeReused ? submission.splitAsRequest(writes, shards) : submission.split(writes, shards));
+                writes,
+                mayBeReused
+                        ? submission.splitAsRequest(writes, shards, request.epoch())
+                        : submission.split(writes, shards));
     }
 
     private @Nullable Write[] resolveAt(long version) {

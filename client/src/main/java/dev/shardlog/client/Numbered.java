@@ -1,5 +1,6 @@
 package dev.shardlog.client;
 
+import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
@@ -12,6 +13,7 @@ import java.util.function.BooleanSupplier;
  * @param writes they have passed {@link WriteRules}, and may name aliases
  * @param deadlineNs when its sender stops waiting, by the loop's clock
  * @param maySend asked on the loop before each sending of an entry, which waits while it is false
+ * @param epoch that of a named producer's holder; 0 for any other producer
  */
 public record Numbered(
         ProducerId producer,
@@ -19,9 +21,28 @@ public record Numbered(
         List<Write> writes,
         long deadlineNs,
         Sender sender,
-        BooleanSupplier maySend) {
+        BooleanSupplier maySend,
+        long epoch) {
+    public Numbered(
+            ProducerId producer,
+            long sequence,
+            List<Write> writes,
+            long deadlineNs,
+            Sender sender,
+            BooleanSupplier maySend) {
+        this(producer, sequence, writes, deadlineNs, sender, maySend, 0);
+    }
+
     public Numbered(ProducerId producer, long sequence, List<Write> writes, long deadlineNs, Sender sender) {
         this(producer, sequence, writes, deadlineNs, sender, () -> true);
+    }
+
+    public static Numbered named(ProducerEpoch holder, long sequence, List<Write> writes, long deadlineNs) {
+        return new Numbered(holder.producer(), sequence, writes, deadlineNs, Sender.CLIENT, () -> true, holder.epoch());
+    }
+
+    boolean isNamed() {
+        return epoch != 0;
     }
 
     /** Who gave it its number. */

@@ -11,6 +11,7 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.ReleaseNames;
 import dev.shardlog.protocol.Routes;
@@ -307,8 +308,16 @@ public final class Router {
     public CompletableFuture<LastEntries.Last> lastEntry(ProducerId producer, int shard, long deadlineNs) {
         BitSet asked = new BitSet();
         asked.set(shard);
-        return inquire(producer, asked, 0, UsedNames.NONE, deadlineNs)
+        return inquire(producer, 0, asked, 0, UsedNames.NONE, deadlineNs)
                 .thenApply(found -> requireNonNull(found.get(shard)));
+    }
+
+    /** How far a named producer has got. Once this completes, none of its earlier holders can add anything. */
+    public CompletableFuture<ProducerProgress> progress(ProducerEpoch holder, long deadlineNs) {
+        ProducerProgress.Inquiry inquiry =
+                id -> inquire(id, holder.epoch(), allShards(), 0, UsedNames.NONE, deadlineNs);
+        return inquiry.ask(holder.producer())
+                .thenCompose(found -> ProducerProgress.of(holder.producer(), found, inquiry));
     }
 
     private BitSet allShards() {
@@ -319,10 +328,14 @@ public final class Router {
 
     /** By shard, from writers that know this version of the aliases. If one knew later ones, the router has them by then. */
     CompletableFuture<Map<Integer, LastEntries.Last>> inquire(
-            ProducerId producer, BitSet asked, long version, UsedNames current, long deadlineNs) {
+            ProducerId producer, long epoch, BitSet asked, long version, UsedNames current, long deadlineNs) {
         WriterPoll.Question<LastEntries.Last> question = (writer, shards) -> detours.call(
                         writer,
-                        new LastEntries(producer, shards, current),
+                        new LastEntries(
+                                producer,
+                                shards,
+                                current,
+                                epoch == 0 ? null : new LastEntries.Holder(epoch, routes.epochs())),
                         loop.timings().writerLookup())
                 .thenCompose(answer -> answer.aliases() > aliases.version()
                         ? fetchAliases(writer, UsedNames.NONE).thenApply(fetched -> answer)
@@ -330,7 +343,16 @@ public final class Router {
                 .thenApply(answer -> answer.aliases() < version
                         ? Map.of()
                         : answer.shards().stream().collect(toMap(LastEntries.Last::shard, last -> last)));
-        return new WriterPoll<>(loop, this::routes, asked, "the aliases", question).run(deadlineNs);
+        return new WriterPoll<>(loop, this::routes, asked, epoch == 0 ? "the aliases" : "the producer", question)
+                .run(deadlineNs)
+                .thenApply(found -> {
+                    for (LastEntries.Last last : found.values()) {
+                        if (epoch != 0 && last.forgotten()) {
+                            throw ProducerEpoch.lost(last.shard());
+                        }
+                    }
+                    return found;
+                });
     }
 
     /** Any thread may call. */

@@ -3,6 +3,7 @@ package dev.shardlog.client;
 import dev.shardlog.client.Submission.Part;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Limits;
+import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
@@ -148,6 +149,7 @@ final class ShardQueue {
             case CONFLICT ->
                 flow.fail(Failure.conflict("shard " + shard + " has a later sequence than "
                         + attempt.shipment().sequence + " from this producer, or the same one with other content"));
+            case FENCED -> flow.fail(ProducerEpoch.fenced());
             case EXPIRED -> forgotten(attempt, position);
             case STALE -> {
                 attempt.shipment().staleAt = Math.max(attempt.shipment().staleAt, attempt.aliases());
@@ -199,7 +201,7 @@ final class ShardQueue {
         if (pipelined && !oldest.equals(oldestUnsettled())) {
             failed(attempt, Failure.retryable("shard " + shard + " is delayed"));
         } else if (!pipelined || oldest.mayLand() || oldest.isAcknowledged()) {
-            flow.fail(expired(shard));
+            flow.fail(producer.isNamed() ? ProducerEpoch.lost(shard) : expired(shard));
         } else if (lastDoubtful <= Long.MAX_VALUE / 2) {
             renumberPast(Math.max(lastDoubtful, lastSequence), oldest);
         } else {

@@ -6,11 +6,13 @@ import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.host.Tls;
 import dev.shardlog.host.Trust;
+import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +67,29 @@ public final class ShardlogClient implements AutoCloseable {
     /** Producers are cheap, and those of one client share its messages. */
     public Producer newProducer(ProducerOptions options) {
         return new Producer(loop, router, options, calls);
+    }
+
+    /** Takes over a name, or registers it, and fences its earlier holder. It tries for as long as the options' patience. */
+    public CompletableFuture<NamedProducer> takeProducer(String name, ProducerOptions options) {
+        CompletableFuture<NamedProducer> result = new CompletableFuture<>();
+        calls.add(result);
+        long startNs = loop.nowNs();
+        loop.execute(() -> loop.when(
+                loop.retry(
+                        options.maxBackoff(),
+                        () -> !loop.hasElapsed(startNs, options.patience()),
+                        () -> http.takeProducer(name).whenCompleteAsync((taken, error) -> {}, loop)),
+                taken -> calls.complete(
+                        result,
+                        new NamedProducer(
+                                loop,
+                                router,
+                                options,
+                                ProducerEpoch.parse(taken.producer()),
+                                new ProducerProgress(taken.sequence(), taken.pending()),
+                                calls)),
+                failure -> calls.fail(result, failure)));
+        return result;
     }
 
     public HttpApi http() {

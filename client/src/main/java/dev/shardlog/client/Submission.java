@@ -118,8 +118,11 @@ final class Submission {
     }
 
     /** The same, and each entry names the whole, so that a shard can tell its part of one request from the same part of another. */
-    List<Part> splitAsRequest(@Nullable Write[] writes, int shards) {
-        List<Part> parts = encode(writes, shards, Entry::partOfRequest);
+    List<Part> splitAsRequest(@Nullable Write[] writes, int shards, long epoch) {
+        List<Part> parts = encode(
+                writes,
+                shards,
+                epoch == 0 ? Entry::partOfRequest : (shard, part) -> Entry.partOfNamedRequest(shard, part, epoch));
         ByteBuffer content = ByteBuffer.allocate(Integer.BYTES * (2 * parts.size() + writes.length));
         for (Part part : parts) {
             content.putInt(requireNonNull(part.entry).checksum()).putInt(part.count);

@@ -49,7 +49,7 @@ public final class HttpApi implements AutoCloseable {
 
     /** The paths that take something other than a {@code GET}, and no order. */
     private static final Pattern NO_ORDER = Pattern.compile(
-            "/_(doc|create|update|bulk|append|m?search|mget|count|refresh|rejections|log/producers)([/?]|$)");
+            "/_(doc|create|update|bulk|append|m?search|mget|count|refresh|rejections)([/?]|$)|/_log/producers([?]|$)");
 
     /**
      * What the copies of an order share.
@@ -254,6 +254,15 @@ public final class HttpApi implements AutoCloseable {
 
     public CompletableFuture<Done> cancelDrain(String backend) {
         return done("DELETE", "/_log/backends/" + escape(backend) + "/_drain", null);
+    }
+
+    /** Fences a named producer's earlier holder, and tells how far it had got. */
+    public CompletableFuture<ProducerList.Taken> takeProducer(String name) {
+        return json("PUT", "/_log/producers/" + escape(name), null, ProducerList.Taken.class);
+    }
+
+    public CompletableFuture<ProducerList.Deleted> deleteProducer(String name) {
+        return json("DELETE", "/_log/producers/" + escape(name), null, ProducerList.Deleted.class);
     }
 
     public CompletableFuture<ConsumerList> consumers() {

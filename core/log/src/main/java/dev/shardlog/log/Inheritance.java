@@ -16,6 +16,7 @@ public final class Inheritance {
     private @Nullable Link adopted;
     private @Nullable Chain marked;
     private long gap;
+    private boolean tableLacksWrites;
 
     /** @param ended the segments before {@code last} */
     Inheritance(List<Segment> ended, @Nullable Segment last, long length, ProducerTable producers, long timestamp) {
@@ -34,6 +35,19 @@ public final class Inheritance {
     /** The new owner leaves a {@link Gap} of so many positions. */
     public void skip(long positions) {
         gap = positions;
+    }
+
+    /** Its table of producers does not tell of a loss that the log has had. */
+    Inheritance afterLoss() {
+        tableLacksWrites = true;
+        return this;
+    }
+
+    /** After a loss, the shard refuses for good the named producers that this version of the metadata may know. */
+    public void endNamedProducersIfLost(long version) {
+        if (gap > 0 || tableLacksWrites) {
+            producers.named().loseUntil(version);
+        }
     }
 
     /** The position that the next write gets. */

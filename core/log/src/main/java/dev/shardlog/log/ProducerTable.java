@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * | as of position:8 | -3:8 | producers:4 | {@link PackedProducers producer}... | forgotten producers | keys
- * | keys kept since:8 | keys lost until:8 | {@link Timeline}
+ * | keys kept since:8 | keys lost until:8 | {@link Timeline} | {@link NamedProducers}?
  * </pre>
  *
  * The checkpoints of 0.3.0 and 0.4.0 have -2, and end with the keys.
@@ -78,6 +78,7 @@ final class ProducerTable {
     private final KnownProducers histories;
     private final ForgottenProducers forgotten = new ForgottenProducers();
     private final KeyTable keys = new KeyTable();
+    private final NamedProducers named = new NamedProducers();
     private final Timeline times = new Timeline();
     private final LogTuning tuning;
 
@@ -124,6 +125,10 @@ final class ProducerTable {
         return new ShardClock(loop, owner, Math.max(lastTimestamp, checkpointMicros), times.skippedMicros());
     }
 
+    NamedProducers named() {
+        return named;
+    }
+
     Timeline times() {
         return times;
     }
@@ -149,6 +154,7 @@ final class ProducerTable {
             table.keysKeptSince = checkpoint.getLong();
             table.keysLostUntil = checkpoint.getLong();
             table.times.decode(checkpoint);
+            table.named.decode(checkpoint);
         }
         return table;
     }
@@ -168,6 +174,9 @@ final class ProducerTable {
 
     /** It asks for the time only if the producer is a key or unknown. */
     Match match(Entry entry, Supplier<Now> clock) {
+        if (entry.isNamed()) {
+            return named.match(entry);
+        }
         ProducerId producer = entry.producer();
         if (producer.isKey()) {
             return matchKey(entry, clock.get());
@@ -255,6 +264,9 @@ final class ProducerTable {
     }
 
     Receipt add(Entry entry, long position, long timestamp, long nowMicros) {
+        if (entry.isNamed()) {
+            return named.add(entry, position, timestamp);
+        }
         ProducerId producer = entry.producer();
         if (producer.isKey()) {
             return keys.add(producer, position, timestamp, keyChecksum(entry));
@@ -266,7 +278,7 @@ final class ProducerTable {
 
     /** Whether a new entry of this producer would add only a receipt. */
     boolean knows(ProducerId producer) {
-        return histories.get(producer) != null;
+        return histories.get(producer) != null || named.lastReceipt(producer) != null;
     }
 
     private @Nullable Receipt lastReceipt(ProducerId producer, Now now) {
@@ -276,7 +288,7 @@ final class ProducerTable {
 
     /** Whether this entry's key, or its sequence, is taken by one that is not released. */
     boolean hasPendingRival(Entry entry, long released, Now now) {
-        Receipt last = lastReceipt(entry.producer(), now);
+        Receipt last = entry.isNamed() ? named.lastReceipt(entry.producer()) : lastReceipt(entry.producer(), now);
         return last != null
                 && last.position >= released
                 && (entry.producer().isKey() || last.sequence == entry.sequence());
@@ -285,6 +297,9 @@ final class ProducerTable {
     /** A producer's last entry in this shard, or null until that is released. */
     @Nullable
     Last lastEntry(int shard, ProducerId producer, long released, Now now) {
+        if (producer.isNamed()) {
+            return named.lastEntry(shard, producer, released);
+        }
         Receipt last = lastReceipt(producer, now);
         if (last != null) {
             return last.position < released
@@ -302,7 +317,7 @@ final class ProducerTable {
     }
 
     long producerBytes() {
-        return histories.heapBytes() + 2L * forgotten.encodedBytes();
+        return histories.heapBytes() + named.heapBytes() + 2L * forgotten.encodedBytes();
     }
 
     long heapBytes() {
@@ -411,6 +426,7 @@ final class ProducerTable {
     int maxCheckpointBytes() {
         return FIXED_BYTES
                 + times.encodedBytes()
+                + named.maxEncodedBytes()
                 + histories.maxEncodedBytes()
                 + forgotten.encodedBytes()
                 + keys.maxEncodedBytes();
@@ -423,6 +439,7 @@ final class ProducerTable {
         forgotten.encode(out);
         keys.encode(out, asOf);
         times.encode(out.putLong(keysKeptSince).putLong(keysLostUntil));
+        named.encode(out, asOf);
         return Arrays.copyOf(out.array(), out.position());
     }
 }

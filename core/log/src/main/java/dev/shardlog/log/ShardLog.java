@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -187,6 +188,11 @@ public final class ShardLog {
     /** Call now and then, so that little more than {@code slackBytes} goes to producers that are not packed. Returns whether it packed. */
     public boolean pack(long slackBytes) {
         return producers.pack(tail(), slackBytes);
+    }
+
+    /** Forgets the named producers whose ids pass a test. */
+    public void forgetNamed(LongPredicate isDeleted) {
+        producers.named().forget(isDeleted);
     }
 
     /** A producer's last entry, or null until that is released. */

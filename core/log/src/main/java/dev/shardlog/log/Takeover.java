@@ -160,7 +160,7 @@ public final class Takeover {
             return completedFuture(
                     end == 0
                             ? new Inheritance(ended, last, length, new ProducerTable(tuning), 0)
-                            : withoutCheckpoint(ended, last, length));
+                            : withoutCheckpoint(ended, last, length).afterLoss());
         }
         // A gap may lie between the two.
         long written = source.get().endPosition().orElse(end);
@@ -170,7 +170,7 @@ public final class Takeover {
             ProducerTable producers = ProducerTable.restore(tuning, checkpoint, nowMicros);
             Inheritance found = new Inheritance(
                     ended, last, length, producers, pieces.getFirst().timestamp());
-            return replay(found, source.get(), asOf, written, FIRST_REPLAY_BYTES);
+            return replay(written < end ? found.afterLoss() : found, source.get(), asOf, written, FIRST_REPLAY_BYTES);
         });
     }
 

@@ -48,7 +48,9 @@ public record Append(byte[] entries, long aliases, UsedNames pending)
         /** It waits for the metadata to store a change of names, or the creation of its index. */
         HELD,
         /** The shard's replicas are behind, so it takes writes only at their pace. The entry should be sent again soon. */
-        PACED
+        PACED,
+        /** Its producer's name has been taken over or deleted. */
+        FENCED
     }
 
     /**

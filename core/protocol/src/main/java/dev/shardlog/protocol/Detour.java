@@ -22,9 +22,15 @@ public record Detour(Address to, @Nullable Append append) implements Request<App
         }
     }
 
-    /** The same for a question that only a node may ask. */
+    /** The same for a producer's last entries. */
     @WireName("writer.detour-last-entries")
-    public record ForLastEntries(Address to, LastEntries question) implements Request<LastEntries.Found> {}
+    public record ForLastEntries(Address to, LastEntries question)
+            implements Request<LastEntries.Found>, Request.FromClient {
+        @Override
+        public void refuseWhatOnlyNodesMay() {
+            question.refuseWhatOnlyNodesMay();
+        }
+    }
 
     /** The same for a hold, which only a node may ask for. */
     @WireName("writer.detour-hold-names")

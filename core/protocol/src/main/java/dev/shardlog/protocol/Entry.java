@@ -17,7 +17,7 @@ import java.util.function.Predicate;
  *
  * <pre>
  * entry: 0      4         5       9          25         33       37      41    45
- *        | size | version | shard | producer | sequence | window | count | crc | request? | writes
+ *        | size | version | shard | producer | sequence | window | count | crc | request? | epoch:8? | writes
  * request: | hash:8 | shards:4 |
  * write: | op:1 | index size:1 | id size:2 | doc size:4 | conditions size:2 | index | id | doc | conditions
  * </pre>
@@ -28,8 +28,8 @@ import java.util.function.Predicate;
  * included.
  *
  * <p>The version's four high bits announce optional fields between the header and the writes, in the order of their bits. 0x10 is
- * the request that the entry is part of: a hash of all its entries, and their number. 0x20 is kept for a named producer's epoch and
- * previous sequence, 0x40 for a codec and 0x80 for a dictionary. An entry with one of those three is refused for now.
+ * the request that the entry is part of: a hash of all its entries, and their number. 0x20 is a named producer's
+ * {@linkplain ProducerEpoch epoch}, which comes only with a request. 0x40 is kept for a codec and 0x80 for a dictionary, and both are refused for now.
  */
 public final class Entry {
     private static final byte VERSION = 1;
@@ -45,6 +45,9 @@ public final class Entry {
     private static final int REQUEST_HASH_AT = HEADER_BYTES;
     private static final int REQUEST_SHARDS_AT = REQUEST_HASH_AT + Long.BYTES;
     private static final int REQUEST_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int HAS_EPOCH = 0x20;
+    private static final int NAMED_VERSION = VERSION | HAS_REQUEST | HAS_EPOCH;
+    private static final int EPOCH_AT = HEADER_BYTES + REQUEST_BYTES;
     private static final int WRITE_HEADER_BYTES = 10;
 
     private final byte[] array;
@@ -63,6 +66,13 @@ public final class Entry {
     /** The same, with room for {@link #setRequest}. */
     public static Entry partOfRequest(int shard, List<Write> writes) {
         return encode(VERSION | HAS_REQUEST, shard, writes);
+    }
+
+    /** The same, from one holder of a named producer. */
+    public static Entry partOfNamedRequest(int shard, List<Write> writes, long epoch) {
+        Entry entry = encode(NAMED_VERSION, shard, writes);
+        Bytes.putLong(entry.array, EPOCH_AT, epoch);
+        return entry;
     }
 
     private static Entry encode(int version, int shard, List<Write> writes) {
@@ -103,7 +113,9 @@ public final class Entry {
     }
 
     private static int headerBytes(int version) {
-        return HEADER_BYTES + ((version & HAS_REQUEST) == 0 ? 0 : REQUEST_BYTES);
+        return HEADER_BYTES
+                + ((version & HAS_REQUEST) == 0 ? 0 : REQUEST_BYTES)
+                + ((version & HAS_EPOCH) == 0 ? 0 : Long.BYTES);
     }
 
     private int writesAt() {
@@ -170,7 +182,7 @@ public final class Entry {
             int size = limit - at < HEADER_BYTES ? 0 : Bytes.getInt(array, at);
             if (size < HEADER_BYTES
                     || size > limit - at
-                    || (array[at + VERSION_AT] & ~HAS_REQUEST) != VERSION
+                    || ((array[at + VERSION_AT] & ~HAS_REQUEST) != VERSION && array[at + VERSION_AT] != NAMED_VERSION)
                     || size < headerBytes(array[at + VERSION_AT])) {
                 throw Failure.invalid("a malformed entry");
             }
@@ -203,6 +215,7 @@ public final class Entry {
                 && shard() < shards
                 && sequence() > 0
                 && (!hasRequest() || (requestShards() > 0 && requestShards() <= shards))
+                && (!isNamed() || (window() == 0 && producer().isNamed()))
                 && window() >= 0
                 && window() <= Limits.PIPELINE_DEPTH
                 && checksum() == checksumOfWrites();
@@ -280,6 +293,16 @@ public final class Entry {
 
     private boolean hasRequest() {
         return (array[at + VERSION_AT] & HAS_REQUEST) != 0;
+    }
+
+    /** Whether a named producer has sent it. */
+    public boolean isNamed() {
+        return (array[at + VERSION_AT] & HAS_EPOCH) != 0;
+    }
+
+    /** Who has sent an entry that {@link #isNamed}. */
+    public ProducerEpoch holder() {
+        return new ProducerEpoch(Bytes.getLong(array, at + PRODUCER_AT), Bytes.getLong(array, at + EPOCH_AT));
     }
 
     /** How many shards have a part of its request, or 0 if it does not say. */

@@ -1,8 +1,10 @@
 package dev.shardlog.protocol;
 
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a writer for a producer's last entry in each of some shards. The answer is also a fence: no entry that was resolved
@@ -10,10 +12,31 @@ import java.util.List;
  * sealed, and every later one learns of its shards from a later state.
  *
  * @param current names that the answer's aliases have to be right for. A writer answers for no shard while it holds one
+ * @param holder for a named producer. The answer then fences its earlier holders in the same way, and an earlier holder is refused
  */
 @WireName("writer.last-entries")
-public record LastEntries(ProducerId producer, List<Integer> shards, UsedNames current)
-        implements Request<LastEntries.Found> {
+public record LastEntries(
+        ProducerId producer,
+        List<Integer> shards,
+        UsedNames current,
+        @Nullable Holder holder) implements Request<LastEntries.Found>, Request.FromClient {
+    public LastEntries(ProducerId producer, List<Integer> shards, UsedNames current) {
+        this(producer, shards, current, null);
+    }
+
+    /**
+     * @param epoch the named producer's
+     * @param shardEpochs by shard. An owner from before these does not answer, since it may lack later entries
+     */
+    public record Holder(long epoch, int[] shardEpochs) {}
+
+    @Override
+    public void refuseWhatOnlyNodesMay() {
+        if (holder == null) {
+            throw new Failure(Failure.Kind.DENIED, "a client may ask only for a named producer's last entries");
+        }
+    }
+
     /**
      * @param aliases the version that the writer knows
      * @param shards only those that it can write to, and in which that entry is released
@@ -24,6 +47,19 @@ public record LastEntries(ProducerId producer, List<Integer> shards, UsedNames c
      * @param sequence 0 if there is none
      * @param checksum its {@link Entry#fingerprint}
      * @param forgotten whether the shard may have forgotten the producer; then {@code sequence} is the highest that it can have had
+     * @param requestShards for a named producer, how many shards have a part of that request
+     * @param previous for a named producer, the sequence of its entry before that in this shard, or 0
      */
-    public record Last(int shard, long sequence, int checksum, long position, boolean forgotten) {}
+    public record Last(
+            int shard,
+            long sequence,
+            int checksum,
+            long position,
+            boolean forgotten,
+            int requestShards,
+            long previous) {
+        public Last(int shard, long sequence, int checksum, long position, boolean forgotten) {
+            this(shard, sequence, checksum, position, forgotten, 0, 0);
+        }
+    }
 }

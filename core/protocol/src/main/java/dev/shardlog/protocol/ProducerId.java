@@ -14,6 +14,11 @@ public record ProducerId(long issuedMicros, long nonce) {
 
     private static final long MARK_BITS = -1L << 40;
 
+    /** The nonce of a named producer, but for the low bits, which count how often it has been {@link #continued}. */
+    private static final long NAMED = 0x4E41_4D45_445F_4900L;
+
+    private static final long CONTINUATIONS = 0xF;
+
     /** For a client, which has only its own clock. */
     public static ProducerId issue(Loop loop) {
         return issue(loop, loop.wallMicros());
@@ -47,9 +52,28 @@ public record ProducerId(long issuedMicros, long nonce) {
         return new ProducerId(-claimMicros, keyHash);
     }
 
+    /** A named producer's, which has its {@link ProducerEpoch#id} in place of a date. Shards keep it until the name is deleted. */
+    static ProducerId named(long id) {
+        return new ProducerId(id, NAMED);
+    }
+
+    public boolean isNamed() {
+        return (nonce & ~CONTINUATIONS) == NAMED && !isKey();
+    }
+
+    /** A named producer uses the same few for all its requests, so that its next holder knows which to ask for. */
+    public ProducerId continuedByName() {
+        if ((nonce & CONTINUATIONS) == CONTINUATIONS) {
+            throw Failure.conflict("the request has outlived " + CONTINUATIONS + " indexes of its alias");
+        }
+        return new ProducerId(issuedMicros, nonce + 1);
+    }
+
     /** The id for the rest of a request of which part was logged at {@code loggedMicros}, and the rest is sent elsewhere. */
     public ProducerId continued(long sequence, long loggedMicros) {
-        return derived(loggedMicros, (nonce ^ issuedMicros) * 0x9E3779B97F4A7C15L + sequence);
+        return isNamed()
+                ? continuedByName()
+                : derived(loggedMicros, (nonce ^ issuedMicros) * 0x9E3779B97F4A7C15L + sequence);
     }
 
     /** Whether it stands for an idempotency key. Then {@code issuedMicros} is the issue time's negative. */

@@ -35,6 +35,7 @@ import dev.shardlog.gateway.http.ReadAdmission;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
+import dev.shardlog.gateway.log.ProducerEndpoints;
 import dev.shardlog.gateway.log.RecordEndpoints;
 import dev.shardlog.gateway.log.ShardEndpoints;
 import dev.shardlog.gateway.log.WriteEndpoints;
@@ -209,6 +210,7 @@ public final class Gateway implements HttpServer.Handler {
                 operators.order(OrderSubjects::consumer, consumers::assign));
 
         routes.add(WRITE, "POST /_log/producers", writes::newProducer);
+        new ProducerEndpoints(loop, metadata, cluster, operators).addTo(routes);
         routes.addWithBody(WRITE, "POST /{index}/_append", writes::append);
 
         routes.add(READ, "GET,POST /_refresh", replicas::refresh, IndexSelection.inertAnd());

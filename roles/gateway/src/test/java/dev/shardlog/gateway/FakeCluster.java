@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
+import dev.shardlog.client.ProducerProgress;
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ChainCommand;
@@ -30,6 +31,7 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.messages.IndexerMessages;
@@ -277,6 +279,11 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
                 true,
                 () -> new LastEntries.Last(
                         shard, 1, 0, logs.get(shard).getLast().position(), false));
+    }
+
+    @Override
+    public CompletableFuture<ProducerProgress> progress(ProducerEpoch holder, long deadlineNs) {
+        return hearEveryWriter().thenApply(heard -> new ProducerProgress(0, null));
     }
 
     private CompletableFuture<?> hearEveryWriter() {

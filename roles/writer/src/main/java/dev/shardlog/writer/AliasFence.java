@@ -15,6 +15,7 @@ import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ReleaseNames;
 import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.runtime.Failure;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ final class AliasFence {
 
     private final OwnedShards shards;
     private final AliasHistory history = new AliasHistory();
+    private final ProducerFence producers;
     private final DueDrops drops;
     private final IndexCreator creator;
 
@@ -55,8 +58,9 @@ final class AliasFence {
     private Aliases aliases = Aliases.NONE;
     private NavigableMap<String, Aliases.Alias> sorted = new TreeMap<>();
 
-    AliasFence(Loop loop, Metadata metadata, OwnedShards shards) {
+    AliasFence(Loop loop, Metadata metadata, OwnedShards shards, ProducerFence producers) {
         this.shards = shards;
+        this.producers = producers;
         this.drops = new DueDrops(loop, metadata);
         this.creator = new IndexCreator(loop, metadata);
     }
@@ -74,6 +78,7 @@ final class AliasFence {
 
     /** Call it in the same turn that gives up the shards which this state has taken away, or a refusal would not bind their next owner. */
     void follow(ClusterState state) {
+        producers.follow(state);
         drops.follow(state);
         creator.follow(state);
         version = state.version();
@@ -94,6 +99,10 @@ final class AliasFence {
      */
     @Nullable
     Verdict admit(ShardLog log, Entry entry, Basis basis) {
+        Verdict ofHolder = entry.isNamed() ? producers.admit(entry.holder()) : null;
+        if (ofHolder != null) {
+            return ofHolder;
+        }
         if (basis.aliases() < aliases.version()) {
             return Verdict.STALE;
         }
@@ -139,11 +148,23 @@ final class AliasFence {
         return new Aliases.Page(new Aliases(aliases.version(), part), null);
     }
 
+    private boolean ownsSince(int shard, int[] epochs) {
+        OwnedShard owned = shards.get(shard);
+        return owned != null && shard < epochs.length && owned.epoch >= epochs[shard];
+    }
+
     private LastEntries.Found find(LastEntries asked) {
         List<LastEntries.Last> found = new ArrayList<>();
-        boolean waits = asked.current().overlaps(held);
-        for (int shard : asked.shards()) {
-            ShardLog log = shards.writableLog(shard);
+        LastEntries.Holder holder = asked.holder();
+        Verdict ofHolder = holder == null
+                ? null
+                : producers.admit(new ProducerEpoch(asked.producer().issuedMicros(), holder.epoch()));
+        if (ofHolder == Verdict.FENCED) {
+            throw ProducerEpoch.fenced();
+        }
+        boolean waits = ofHolder != null || asked.current().overlaps(held);
+        for (int shard : new TreeSet<>(asked.shards())) {
+            ShardLog log = holder == null || ownsSince(shard, holder.shardEpochs()) ? shards.writableLog(shard) : null;
             LastEntries.Last last = log == null || waits ? null : log.lastEntry(asked.producer());
             if (last != null) {
                 found.add(last);

@@ -217,6 +217,7 @@ final class Takeovers {
             loop.schedule(PAUSE, () -> resume(owned, found));
             return;
         }
+        found.endNamedProducersIfLost(metadata.state().version());
         ShardLog log =
                 new ShardLog(loop, chains, tuning, events, owned.number, owned.epoch, found, first.get(), announcement);
         policy.pacer().count(log);

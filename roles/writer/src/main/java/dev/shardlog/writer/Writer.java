@@ -53,6 +53,7 @@ public final class Writer {
     private final Presence presence;
     private final WriterTuning tuning;
     private final OwnedShards shards = new OwnedShards();
+    private final ProducerFence producers = new ProducerFence();
     private final AliasFence aliases;
     private final Contacts contacts;
     private final TableBudget tables;
@@ -82,7 +83,7 @@ public final class Writer {
         this.metadata = metadata;
         this.presence = presence;
         this.tuning = tuning;
-        this.aliases = new AliasFence(loop, metadata, shards);
+        this.aliases = new AliasFence(loop, metadata, shards, producers);
         this.contacts = new Contacts(loop, network, metadata);
         this.fallback = new Fallback(loop, metadata, backends, shards, contacts);
         this.meters = new Meters(loop, metadata, backend -> fallback.suspects().contains(backend));
@@ -184,6 +185,7 @@ public final class Writer {
             ShardLog log = shard.writableLog();
             if (log != null) {
                 if (sweptBytes < TableBudget.WORK_BYTES && log.tidy()) {
+                    log.forgetNamed(producers::isDeleted);
                     sweptBytes += log.producerBytes();
                 }
                 shard.meter = meters.of(log.segment().backend());

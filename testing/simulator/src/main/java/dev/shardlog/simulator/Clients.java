@@ -40,6 +40,7 @@ public final class Clients {
     private final History history;
     private final List<SimNode> producing = new ArrayList<>();
     private final List<SimConsumer> consumers = new ArrayList<>();
+    private final List<NamedFeed> feeds = new ArrayList<>();
     private SimCluster.Running operator;
     private LogReader reader;
     private int producers;
@@ -116,6 +117,15 @@ public final class Clients {
         });
     }
 
+    /** Starts a feed that crashes again and again, and goes on by its name. */
+    public void namedFeed() {
+        feeds.add(new NamedFeed(world, this, producers++));
+    }
+
+    SimCluster.Running operator() {
+        return operator;
+    }
+
     public List<Ack> record(List<Write> writes, List<Ack> acks) {
         IntStream.range(0, writes.size()).forEach(write -> history.acked(writes.get(write), acks.get(write)));
         return acks;
@@ -175,6 +185,7 @@ public final class Clients {
 
     /** Kills the producers, whose resends would double the writes that a gap has swallowed. */
     void abandonWrites() {
+        feeds.forEach(NamedFeed::allowLoss);
         producing.forEach(SimNode::kill);
         unanswered = 0;
     }
@@ -217,6 +228,7 @@ public final class Clients {
     /** Stops the producers, waits for their last answers, and returns each shard's tail. */
     public Map<Integer, Long> finish() {
         writing = false;
+        feeds.forEach(NamedFeed::finish);
         world.runUntil(Duration.ofMinutes(2), "every write to be acknowledged", () -> unanswered == 0);
         return world.await(operator.node()
                 .retry(

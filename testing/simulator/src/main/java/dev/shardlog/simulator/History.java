@@ -54,6 +54,7 @@ public final class History {
     private final Map<Integer, Long> positions = new HashMap<>();
     private final Map<SegmentId, String> backends = new HashMap<>();
     private final Set<Integer> acked = new HashSet<>();
+    private final Set<Integer> required = new HashSet<>();
     private final List<NavigableMap<Long, Slot>> logs = new ArrayList<>();
     private final Map<Integer, Set<Gap>> gaps = new HashMap<>();
     private final long[] ackedUntil;
@@ -76,6 +77,11 @@ public final class History {
         place(write, ack.shard(), ack.position(), ack.timestamp());
         acked.add(numberOf(write));
         ackedUntil[ack.shard()] = Math.max(ackedUntil[ack.shard()], ack.position() + 1);
+    }
+
+    /** For a write that is said to be in the log, though its sender may have had no ack. */
+    void requireLogged(Write write) {
+        required.add(numberOf(write));
     }
 
     /** Records a page that a reader got when it asked for {@code from}. */
@@ -141,6 +147,13 @@ public final class History {
 
     /** Checks what only the whole log shows. Every position below each tail must have been read, labelled. */
     public void checkComplete(Map<Integer, Long> tails) {
+        for (int number : required) {
+            check(
+                    positions.containsKey(number),
+                    "a named producer skips nothing",
+                    sent.get(number).shard(),
+                    -1);
+        }
         for (int shard = 0; shard < shards; shard++) {
             NavigableMap<Long, Slot> log = new TreeMap<>(logs.get(shard));
             long tail = requireNonNull(tails.get(shard));

@@ -51,6 +51,11 @@ public final class Simulation {
 
     /** Throws an {@link AssertionError} that tells the story, if any promise is broken. */
     public static Summary run(long seed) {
+        return run(seed, false);
+    }
+
+    /** The same, with or without feeds that crash and resume. They make another run of the same seed. */
+    public static Summary run(long seed, boolean feeds) {
         World world = new World(seed);
         RandomGenerator random = world.random();
         if (seed % (hasIndexers(seed) ? 4 : 16) != 0) {
@@ -83,6 +88,10 @@ public final class Simulation {
             cluster.bucket().setListingLag(Duration.ZERO, Duration.ofSeconds(random.nextInt(3) * 5L));
             cluster.awaitGreen();
             Clients clients = new Clients(cluster);
+            if (feeds) {
+                clients.namedFeed();
+                clients.namedFeed();
+            }
             if (seed >= FIRST_WITH_DISASTERS) {
                 DisasterTrial trial = new DisasterTrial(cluster, clients, Disasters.Kind.of(seed));
                 story = trial.story();

@@ -2,9 +2,11 @@ package dev.shardlog.gateway.calls;
 
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
+import dev.shardlog.client.ProducerProgress;
 import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Address;
 import java.time.Duration;
@@ -28,6 +30,9 @@ public interface ClusterCalls {
 
     /** A producer's last entry in a shard. */
     CompletableFuture<LastEntries.Last> lastEntry(ProducerId producer, int shard, long deadlineNs);
+
+    /** How far a named producer has got. Once this completes, none of its earlier holders can add anything. */
+    CompletableFuture<ProducerProgress> progress(ProducerEpoch holder, long deadlineNs);
 
     /** Records from exactly {@code from}, or none after {@code wait}. */
     CompletableFuture<Excerpt> read(int shard, long from, int maxBytes, Duration wait);

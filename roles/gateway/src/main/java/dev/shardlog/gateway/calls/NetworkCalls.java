@@ -2,6 +2,7 @@ package dev.shardlog.gateway.calls;
 
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
+import dev.shardlog.client.ProducerProgress;
 import dev.shardlog.client.Router;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.cluster.status.AskUnwritable;
@@ -10,6 +11,7 @@ import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
@@ -63,6 +65,11 @@ public final class NetworkCalls implements ClusterCalls {
     @Override
     public CompletableFuture<LastEntries.Last> lastEntry(ProducerId producer, int shard, long deadlineNs) {
         return router.lastEntry(producer, shard, deadlineNs);
+    }
+
+    @Override
+    public CompletableFuture<ProducerProgress> progress(ProducerEpoch holder, long deadlineNs) {
+        return router.progress(holder, deadlineNs);
     }
 
     @Override

@@ -48,6 +48,10 @@ public final class OrderSubjects {
         return Subjects.of(Subjects.named("token", call.variable("name")));
     }
 
+    public static Subjects producer(ApiCall call) {
+        return Subjects.of(Subjects.named("producer", call.variable("name"), NAME_SUBJECTS));
+    }
+
     public static Subjects backend(ApiCall call) {
         return Subjects.of(backendOf(call));
     }

@@ -4,6 +4,7 @@ import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
@@ -18,27 +19,35 @@ import tools.jackson.core.JsonToken;
 /**
  * The body of {@code _append}, checked in full before any of it is logged. Each document is the very bytes that the
  * request holds, so its numbers stay exact and a resend encodes to the same entries on any node.
+ *
+ * @param epoch that of a named producer's holder, or 0
  */
-public record AppendRequest(ProducerId producer, long sequence, List<Write> writes) {
+public record AppendRequest(ProducerId producer, long epoch, long sequence, List<Write> writes) {
     static AppendRequest parse(String index, byte[] body) {
         return StrictJson.readObject(body, parser -> read(index, body, parser));
     }
 
     private static AppendRequest read(String index, byte[] body, JsonParser parser) {
         ProducerId producer = null;
+        long epoch = 0;
         Long sequence = null;
         List<Write> writes = null;
         for (String field = parser.nextName(); field != null; field = parser.nextName()) {
             parser.nextToken();
             switch (field) {
-                case "producer" -> producer = ProducerId.parse(text(parser));
+                case "producer" -> {
+                    String text = text(parser);
+                    ProducerEpoch holder = ProducerEpoch.isSpelledBy(text) ? ProducerEpoch.parse(text) : null;
+                    producer = holder == null ? ProducerId.parse(text) : holder.producer();
+                    epoch = holder == null ? 0 : holder.epoch();
+                }
                 case "sequence" -> sequence = sequence(parser);
                 case "writes" -> writes = writes(index, body, parser);
                 default -> throw JsonBody.unknownField(field, "producer", "sequence", "writes");
             }
         }
         return new AppendRequest(
-                present(producer, "producer"), present(sequence, "sequence"), present(writes, "writes"));
+                present(producer, "producer"), epoch, present(sequence, "sequence"), present(writes, "writes"));
     }
 
     private static long sequence(JsonParser parser) {

@@ -1,9 +1,11 @@
 package dev.shardlog.gateway.log;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
+import dev.shardlog.client.ProducerProgress;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.http.ApiCall;
@@ -50,18 +52,43 @@ public final class WriteEndpoints {
                     AppendRequest request = AppendRequest.parse(index, call.body());
                     WriteRules.check(request.writes());
                     requireTimeLeft(deadlineNs);
-                    return cluster.append(new Numbered(
+                    return log(new Numbered(
                             request.producer(),
                             request.sequence(),
                             request.writes(),
                             deadlineNs,
                             Numbered.Sender.CLIENT,
-                            call.arrival().maySend()));
+                            call.arrival().maySend(),
+                            request.epoch()));
                 })
                 .thenCompose(Function.identity())
                 .thenApply(Appended::all)
                 .thenCompose(
                         acks -> offload.run((long) ACK_BYTES * acks.size(), () -> Replies.ok(Map.of("acks", acks))));
+    }
+
+    /** A deposed writer may not know that a named producer's last request is whole, so that refusal needs the latest routes. */
+    private CompletableFuture<Appended> log(Numbered request) {
+        CompletableFuture<Appended> first = cluster.append(request);
+        return request.epoch() == 0
+                ? first
+                : first.thenCompose(appended -> !isUnfinished(appended)
+                        ? first
+                        : metadata.sync()
+                                .thenCompose(state -> cluster.append(request))
+                                .thenApply(again -> {
+                                    if (isUnfinished(again)) {
+                                        throw Failure.conflict(requireNonNull(again.failure())
+                                                        .getMessage())
+                                                .as(ProducerProgress.UNFINISHED);
+                                    }
+                                    return again;
+                                }));
+    }
+
+    private static boolean isUnfinished(Appended appended) {
+        Failure failure = appended.failure();
+        return failure != null && failure.label().equals(ProducerProgress.UNFINISHED);
     }
 
     /** Waiting for a worker and parsing count too. A request that has no time left is refused, so the queue drains. */
