@@ -97,6 +97,9 @@ public record Measures(
         all.put(
                 "generator_late_p99_ms",
                 new Worst(Spread.of(List.of(lateness), 0, FOR_EVER).p99()));
+        double zeroUnixS = -stage.clock().ofWallMicros(0);
+        all.put("full_rate_from_unix_s", new Worst(zeroUnixS + fullS));
+        all.put("full_rate_to_unix_s", new Worst(zeroUnixS + loadS));
         all.put("full_rate_writes_per_s", new Total(finished / (loadS - fullS)));
         all.put("full_rate_writes_per_core_s", new Ratio(finished, allCoreSeconds));
         all.put("full_rate_ack_p50_ms", quantile(0.5, full));
