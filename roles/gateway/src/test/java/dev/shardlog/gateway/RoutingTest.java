@@ -62,7 +62,7 @@ class RoutingTest {
         served.start("POST", "/things/_search", new byte[9], "Authorization", "Bearer s3cret", "Content-Encoding", "br")
                 .join()
                 .isRefusal(400, "Content-Encoding 'br'");
-        Served.Answer wrongMethod = served.get("/_log/producers");
+        Served.Answer wrongMethod = served.get("/products/_append");
         wrongMethod.isRefusal(405, "POST");
         assertThat(wrongMethod.response().headers().firstValue("Allow")).contains("POST");
     }

@@ -40,6 +40,8 @@ class TokensTest {
                 PUT /_log/consumers/audit          | read
                 POST /_log/consumers/audit/_commit | read
                 POST /_log/producers               | write
+                PUT /_log/producers/feed           | write
+                DELETE /_log/producers/feed        | write
                 POST /products/_append             | write
                 PUT /products                      | write
                 POST /_bulk                        | write

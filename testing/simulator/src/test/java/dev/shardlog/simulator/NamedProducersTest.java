@@ -35,7 +35,7 @@ class NamedProducersTest {
 
     private final AliasScene scene = new AliasScene(1);
     private final World world = scene.world;
-    private final Router gateway = scene.gateway("gateway");
+    private final Router gateway = scene.clients.router(scene.app);
     private final SimCluster.Running operator = scene.cluster.attach("registrar");
     private final ProducerRegistry registry = new ProducerRegistry(operator.node(), operator.metadata());
 
@@ -93,7 +93,9 @@ class NamedProducersTest {
     void anEntryThatWasOnItsWayIsRefusedOnceItsHolderIsFenced() {
         ProducerEpoch first = take();
         append(first, 1, scene.writes("stock", 40));
-        world.wires().setExtraDelay(message -> Duration.ofMillis(message.request() instanceof Append ? 1500 : 0));
+        world.wires()
+                .setExtraDelay(message -> Duration.ofMillis(
+                        message.request() instanceof Append && message.to().startsWith("writer") ? 1500 : 0));
         CompletableFuture<List<Ack>> late = send(first, 2, scene.writes("stock", 40));
         world.runFor(Duration.ofMillis(50));
 
