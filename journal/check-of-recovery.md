@@ -40,3 +40,16 @@ The simulator's disasters check indexes' contents only where no gap arises, whic
 
 Seed 2,000,000,046 destroyed the metadata 0.3 s after a brown-out of the bucket, with a debt still open. `recover` refused, as the manual says, and the trial took any refusal for a failure.
 It now allows that one refusal, and only if the last state was in debt. It then brings the members' disks back, and still demands that nothing is lost.
+
+## A test that took a fallback for a loss
+
+On busy cores, the test of a recovery from the bucket alone once found a gap at positions 0-19, which it had written to a cluster created on objects. Three runs of real processes, each with 20 writes, sought the cause:
+
+| Fault | Where the writes went |
+|---|---|
+| The object log is paused for 20 s while the cluster starts | Objects. The shard began on the brokers, but `up` waits for green, and so for its return |
+| The store is paused for 1.5 s at the first write | Brokers, as the shard fell back for 6 s. `recover` listed "shard 0: positions 0 to 19" |
+| The same, with the brokers excluded | Objects |
+
+So the system kept its promise, and the test assumed that no put takes 0.6 s. The tests that keep only the bucket now exclude the brokers first, and require that `recover` lists no position.
+All of them also wait until no debt to the archive is open, which a slow put can cause too.

@@ -11,7 +11,7 @@ The log also kept drops and fields that the metadata had forgotten.
 **Fix.** The step is withdrawn, and [`recover`](../recovery.md) takes its place. The archive brings back the forgotten commands, every counter jumps, and takeovers rebuild the chains.
 So the writes of the lost time are no longer lost at all.
 
-**Tests.** The first four of `RecoverTest` are the tester's five cases, and now also demand the writes of the lost time. `OldMetadataTest.blocksOfTheLostHistoryOnBrokersDoNotFollowNewOnes` was expected to fail before.
+**Tests.** `RecoverTest`'s first and the three of `RecoverIndexesTest` are the tester's five cases, and now also demand the writes of the lost time. `OldMetadataTest.blocksOfTheLostHistoryOnBrokersDoNotFollowNewOnes` was expected to fail before.
 
 ## What was tried before
 

@@ -1,0 +1,190 @@
+package dev.shardlog.cli;
+
+import static dev.shardlog.client.api.HttpApi.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.LogPage;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.node.local.ClusterFile;
+import dev.shardlog.node.local.LocalCluster;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.Ports;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster of real processes, and the moves that give it old or empty disks and go on by {@code recover}. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+abstract class RecoverFixture {
+    private static final int PORT = Ports.block();
+    private static final Duration POLL = Duration.ofMillis(200);
+    static final String SMALL = "--shards 1 --metadata 1 --writers 1 --object-stores 1";
+
+    @TempDir
+    Path dir;
+
+    Terminal terminal;
+    LocalCluster cluster;
+    HttpApi api;
+
+    @BeforeEach
+    void openTerminal() {
+        terminal = new Terminal(dir);
+    }
+
+    @AfterEach
+    void down() {
+        terminal.run("down");
+        if (api != null) {
+            api.close();
+        }
+    }
+
+    void create(String options) throws IOException {
+        terminal.succeeds("up --port " + PORT + " " + options);
+        cluster = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
+        api = new HttpApi(cluster.manifest().urls(), cluster.manifest().token());
+    }
+
+    /**
+     * On busy cores a put can take long enough for a shard to fall back, above all the first. The bucket alone lacks what is
+     * written then.
+     */
+    void keepToObjects() throws InterruptedException {
+        terminal.succeeds("fallback --exclude brokers");
+        terminal.succeeds("switch --to objects");
+        while (!terminal.succeeds("status").contains(": 0 on brokers")) {
+            Thread.sleep(POLL);
+        }
+    }
+
+    /** On busy cores an answer may go ahead of the archive. Until that debt is paid, health is yellow, and a recovery would lose it. */
+    private void awaitNoDebt() throws InterruptedException {
+        while (await(api.health()).reasons().stream().anyMatch(reason -> reason.contains("archive"))) {
+            Thread.sleep(POLL);
+        }
+    }
+
+    void takeOver() throws Exception {
+        cluster.kill("writer-1");
+        terminal.succeeds("up");
+    }
+
+    void copyMetadata() throws Exception {
+        long pid = cluster.process("metadata-1").orElseThrow().pid();
+        shell("trap 'kill -CONT " + pid + "' EXIT; kill -STOP " + pid + " && cp -r metadata-1/data old");
+    }
+
+    void goOn(String... emptied) throws Exception {
+        awaitNoDebt();
+        terminal.succeeds("down");
+        for (String node : emptied) {
+            shell("rm -r " + node + "/data");
+        }
+        shell("rm -r metadata-1/data && cp -r old metadata-1/data");
+        assertThat(terminal.succeeds("recover")).contains("Every acknowledged write is kept");
+        terminal.succeeds("up");
+    }
+
+    /** Paused nodes cannot react to the others' ends. */
+    void loseAllButTheBucket() throws Exception {
+        awaitNoDebt();
+        for (ClusterFile.Entry node : cluster.manifest().nodes()) {
+            shell("kill -STOP " + cluster.process(node.name()).orElseThrow().pid());
+        }
+        terminal.succeeds("down");
+        for (ClusterFile.Entry node : cluster.manifest().nodes()) {
+            if (node.role() != Role.OBJECT_STORE) {
+                shell("rm -r " + node.name() + "/data");
+            }
+        }
+    }
+
+    /** One request for each write. Returns the ids by position. */
+    NavigableMap<Long, String> write(String prefix, int count) {
+        String producer = call("POST", "/_log/producers", "").path("producer").asString();
+        NavigableMap<Long, String> acked = new TreeMap<>();
+        for (int nth = 0; nth < count; nth++) {
+            String id = prefix + "-" + nth;
+            acked.put(append(producer, nth + 1, List.of(id)).at("/0/position").asLong(), id);
+        }
+        return acked;
+    }
+
+    void loadEveryShard(String prefix) {
+        String producer = call("POST", "/_log/producers", "").path("producer").asString();
+        JsonNode acks = append(
+                producer,
+                1,
+                IntStream.range(0, 4000).mapToObj(nth -> prefix + nth).toList());
+        assertThat(acks.valueStream().map(ack -> ack.path("shard")).distinct()).hasSize(256);
+    }
+
+    /** Resends as a producer does, since on busy cores a write may be refused for being slow. */
+    private JsonNode append(String producer, long sequence, List<String> ids) {
+        String writes = ids.stream()
+                .map(id -> "{'op':'upsert','id':'" + id + "','doc':{'stock':1}}")
+                .collect(Collectors.joining(","));
+        String body = "{'producer':'%s','sequence':%d,'writes':[%s]}".formatted(producer, sequence, writes);
+        long untilNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        while (true) {
+            try {
+                return call("POST", "/products/_append", body).path("acks");
+            } catch (Failure failure) {
+                if (!failure.isTransient() || System.nanoTime() - untilNs > 0) {
+                    throw new AssertionError("the append of " + ids.getFirst() + " failed", failure);
+                }
+            }
+        }
+    }
+
+    Map<Long, String> log(long from) {
+        return log(from, Long.MAX_VALUE);
+    }
+
+    Map<Long, String> log(long from, long until) {
+        Map<Long, String> ids = new TreeMap<>();
+        for (long next = from; next < until; ) {
+            LogPage page = await(api.read(0, next, 1000, Duration.ZERO));
+            page.records()
+                    .forEach(record -> ids.put(record.position(), record.write().id()));
+            next = page.records().isEmpty() ? until : page.next();
+        }
+        return ids;
+    }
+
+    List<String> documents() {
+        await(api.refresh("products"));
+        return await(api.search("products", "{\"size\":10000,\"_source\":false}"))
+                .at("/hits/hits")
+                .valueStream()
+                .map(hit -> hit.path("_id").asString())
+                .toList();
+    }
+
+    JsonNode call(String method, String path, String singleQuoted) {
+        return await(api.call(method, path, singleQuoted.replace('\'', '"')));
+    }
+
+    void shell(String script) throws Exception {
+        assertThat(new ProcessBuilder("bash", "-c", script)
+                        .directory(dir.toFile())
+                        .start()
+                        .waitFor())
+                .as(script)
+                .isZero();
+    }
+}

@@ -1,0 +1,24 @@
+package dev.shardlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code recover} of 256 shards from the bucket alone. */
+@Tag("slow")
+class RecoverManyShardsTest extends RecoverFixture {
+    @ParameterizedTest
+    @ValueSource(strings = {"objects", "brokers"})
+    void manyShardsTakeWritesAgainAfterASwitchToObjects(String first) throws Exception {
+        create("--shards 256 --backend " + first);
+        keepToObjects();
+        loadEveryShard("before");
+        loseAllButTheBucket();
+        assertThat(terminal.succeeds("recover --accept-loss")).doesNotContain(": positions");
+        terminal.succeeds("up");
+        loadEveryShard("after");
+        assertThat(documents()).hasSize(8000);
+    }
+}
