@@ -1,13 +1,18 @@
 # hang-41: one failed link between two zones stopped all searches
 
-**Open in part.** Found by a tester (a model), with firewall rules between real processes.
+Found by a tester (a model), with firewall rules between real processes.
 
 **How it showed.** Two of three zones lost only each other. After 10 s every search failed, although losing a whole zone fails none. A gateway that missed one writer failed that writer's gets.
 
 **Cause.** Every writer still reached the metadata, so no shard moved. Appends could go through another writer, but `LogReader` asked only a shard's owner. So each indexer was cut off from some shards, and refused searches.
 
-**Fix.** `ReadDetours` sends polls and questions for tails through another writer, once the owner has been silent for 0.4 s. It probes several at once, since those in either of the two zones are of no use.
+**First fix.** Polls and questions for tails went through another writer, each with a message of its own. That left out requests to indexers, and clusters with no writer in the third zone.
 
-**Still open.** Requests to indexers take no detour: they go to another replica. So a node that reaches no replica of a partition fails its own reads.
+**Fix.** `NodeDetours` wraps a node's network, and takes any request to a writer or an indexer through a third node. That node passes bytes on, so it needs no message for each kind of request, and coordinators can help too.
 
-**Test.** `CutLinkReadsTest`.
+- An indexer may rightly hold a call for seconds, so silence only starts a ping. Other ways are tried once that is unanswered too.
+- Open calls are sent again by the new way. Otherwise the first search after a cut waits out its 10 s.
+
+**Wrong guess.** That writes needed nothing, since clients have detours. In 7 of the first 60 seeds of `LinkTrial`, a gateway's document writes got 500: it reached no writer at all. Its router now has the same wrapper.
+
+**Tests.** `CutLinkTest`, and `LinkTrial` for any seed.

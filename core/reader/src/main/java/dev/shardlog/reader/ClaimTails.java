@@ -1,7 +1,6 @@
 package dev.shardlog.reader;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
@@ -10,7 +9,7 @@ import java.util.TreeMap;
 
 /** Asks a writer for the tails of those shards that it believes to be its own. It may have been deposed unawares. */
 @WireName("writer.claim-tails")
-public record ClaimTails(List<Integer> shards) implements Request<ClaimTails.Claims>, WriterRead<ClaimTails.Claims> {
+public record ClaimTails(List<Integer> shards) implements Request<ClaimTails.Claims> {
     public record Claim(int shard, int epoch, long tail) {}
 
     public record Claims(List<Claim> claims) {
@@ -27,14 +26,5 @@ public record ClaimTails(List<Integer> shards) implements Request<ClaimTails.Cla
             }
             return tails;
         }
-    }
-
-    /** The same through another writer. */
-    @WireName("writer.detour-claim-tails")
-    public record Detour(Address to, ClaimTails read) implements Request<Claims> {}
-
-    @Override
-    public Detour detourTo(Address writer) {
-        return new Detour(writer, this);
     }
 }

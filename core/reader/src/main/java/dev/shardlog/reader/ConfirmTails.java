@@ -1,6 +1,5 @@
 package dev.shardlog.reader;
 
-import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
@@ -8,17 +7,7 @@ import java.util.Map;
 
 /** Asks a writer for the tails of those shards that a linearizable read, begun after this arrives, says are its own. */
 @WireName("writer.confirm-tails")
-public record ConfirmTails(List<Integer> shards)
-        implements Request<ConfirmTails.Tails>, WriterRead<ConfirmTails.Tails> {
+public record ConfirmTails(List<Integer> shards) implements Request<ConfirmTails.Tails> {
     /** By shard. */
     public record Tails(Map<Integer, Long> tails) {}
-
-    /** The same through another writer. */
-    @WireName("writer.detour-confirm-tails")
-    public record Detour(Address to, ConfirmTails read) implements Request<Tails> {}
-
-    @Override
-    public Detour detourTo(Address writer) {
-        return new Detour(writer, this);
-    }
 }

@@ -1,7 +1,6 @@
 package dev.shardlog.reader;
 
 import dev.shardlog.log.Mark;
-import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
@@ -10,7 +9,7 @@ import java.util.List;
 /** Asks a writer what it has released in several shards. It waits up to {@code waitMillis} for any to have news. */
 @Compact
 @WireName("writer.fetch")
-public record Fetch(List<Cursor> cursors, int waitMillis) implements Request<Fetch.News>, WriterRead<Fetch.News> {
+public record Fetch(List<Cursor> cursors, int waitMillis) implements Request<Fetch.News> {
     /**
      * One reader's place.
      *
@@ -34,13 +33,4 @@ public record Fetch(List<Cursor> cursors, int waitMillis) implements Request<Fet
      */
     @Compact
     public record News(List<Slice> slices, List<Integer> unanswered) {}
-
-    /** The same through another writer. */
-    @WireName("writer.detour-fetch")
-    public record Detour(Address to, Fetch read) implements Request<News> {}
-
-    @Override
-    public Detour detourTo(Address writer) {
-        return new Detour(writer, this);
-    }
 }

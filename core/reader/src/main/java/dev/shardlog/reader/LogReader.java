@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.detour.NodeDetours;
 import dev.shardlog.log.Batch;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.ChainReader;
@@ -53,7 +54,7 @@ public final class LogReader implements TailSource {
     }
 
     private final Loop loop;
-    private final ReadDetours writers;
+    private final NodeDetours writers;
     private final Metadata metadata;
     private final ChainReader chains;
     private final Trigger poll;
@@ -63,8 +64,14 @@ public final class LogReader implements TailSource {
 
     /** Polls are at least {@code pace} apart: a longer pace makes larger pages, and a shorter one fresher ones. */
     public LogReader(Loop loop, Network network, Metadata metadata, Function<String, Backend> backends, Duration pace) {
+        this(loop, new NodeDetours(loop, network, metadata), metadata, backends, pace);
+    }
+
+    /** For a loop whose other calls use the same detours, so that each failed link is found once. */
+    public LogReader(
+            Loop loop, NodeDetours writers, Metadata metadata, Function<String, Backend> backends, Duration pace) {
         this.loop = loop;
-        this.writers = new ReadDetours(loop, network, metadata);
+        this.writers = writers;
         this.metadata = metadata;
         this.chains = new ChainReader(backends);
         this.poll = new Trigger(loop, pace, () -> poll(read -> true));

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.detour.NodeDetourServer;
 import dev.shardlog.cluster.status.BucketTries;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.runtime.Condition;
@@ -70,6 +71,7 @@ public final class Coordinator {
         startTrimming();
         arrange();
         startWeighing(tails);
+        var _ = NodeDetourServer.on(network, metadata);
         startPlacing(presence, new BucketTries(loop, network), new Drainer(loop, presence.name(), metadata, backends));
     }
 

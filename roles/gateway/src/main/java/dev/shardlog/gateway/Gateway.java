@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.client.ArchiveWaits;
 import dev.shardlog.cluster.client.MetadataClient;
+import dev.shardlog.cluster.detour.NodeDetours;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.DropLog;
 import dev.shardlog.gateway.calls.NetworkCalls;
@@ -103,14 +104,15 @@ public final class Gateway implements HttpServer.Handler {
             String node,
             String token,
             HeapPool heap) {
-        ClusterCalls cluster = new NetworkCalls(loop, network, metadata, backends);
+        NodeDetours nodes = new NodeDetours(loop, network, metadata);
+        ClusterCalls cluster = new NetworkCalls(loop, nodes, metadata, backends);
         return new Gateway(
                 loop,
                 node,
                 token,
                 metadata,
                 cluster,
-                new SearchClient(loop, network, metadata, cluster::tails, SearchMemory.ofThisHeap(heap), node));
+                new SearchClient(loop, nodes, metadata, cluster::tails, SearchMemory.ofThisHeap(heap), node));
     }
 
     Gateway(Loop loop, String node, String token, Metadata metadata, ClusterCalls cluster, SearchClient search) {

@@ -4,6 +4,7 @@ import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.client.ArchiveWaits;
+import dev.shardlog.cluster.detour.NodeDetourServer;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.files.PageCache;
@@ -123,52 +124,53 @@ public final class Indexer {
             around.pages().resize(bytes / 4);
             searches.resizeCache(bytes - bytes / 4);
         });
-        network.serve(
+        Network served = NodeDetourServer.on(network, metadata);
+        served.serve(
                 IndexerMessages.GetDocument.class,
                 get -> hosted.ofShard(get.shard()).replica().get(get));
-        network.serve(
+        served.serve(
                 IndexerMessages.SurveyPartitions.class,
                 survey -> searches.survey(survey, () -> searchable(survey.targets(), survey.evenIfLagging())));
-        network.serve(
+        served.serve(
                 IndexerMessages.SearchPartitions.class,
                 search -> searches.search(search, () -> searchable(search.targets(), search.evenIfLagging()))
                         .thenApply(parts -> unlessDropped(search.search(), parts)));
-        network.serve(
+        served.serve(
                 PinMessages.Open.class,
                 open -> searchable(open.targets(), open.evenIfLagging())
                         .thenCompose(replicas -> searches.pin(open, replicas)));
-        searches.pins().serveOn(network);
-        network.serve(IndexerMessages.Analyze.class, searches::analyze);
-        network.serve(
+        searches.pins().serveOn(served);
+        served.serve(IndexerMessages.Analyze.class, searches::analyze);
+        served.serve(
                 IndexerMessages.LookUpWords.class,
                 asked -> searches.lookUp(asked, () -> searchable(asked.targets(), asked.evenIfLagging())));
-        network.serve(
+        served.serve(
                 AskProgress.class,
                 asked -> CompletableFuture.completedFuture(hosted.progress(warm ? asked.shards() : List.of())));
-        network.serve(AskApplied.class, asked -> CompletableFuture.completedFuture(hosted.applied(asked.shard())));
+        served.serve(AskApplied.class, asked -> CompletableFuture.completedFuture(hosted.applied(asked.shard())));
         // An outcome may rest on a field that the asking gateway has not heard of yet.
         ArchiveWaits archive = new ArchiveWaits(loop, metadata);
-        network.serve(
+        served.serve(
                 IndexerMessages.GetOutcomes.class,
                 asked -> outcomes(asked)
                         .thenCompose(
                                 outcomes -> archive.beforeAnswer(Long.MAX_VALUE).thenApply(archived -> outcomes)));
-        network.serve(
+        served.serve(
                 IndexerMessages.AwaitSearchable.class,
                 asked -> searchable(asked.targets(), true).thenApply(replicas -> Done.DONE));
-        network.serve(
+        served.serve(
                 IndexerMessages.HoldShard.class,
                 hold -> hosted.ofShard(hold.shard()).replica().hold(hold.shard()));
-        network.serve(
+        served.serve(
                 IndexerMessages.DigestShard.class,
                 digest -> hosted.ofShard(digest.shard()).replica().digest(digest.shard(), digest.position()));
-        network.serve(
+        served.serve(
                 RejectionMessages.Count.class,
                 count -> hosted.byId(count.target().partition())
                         .replica()
                         .rejections()
                         .count(count.kind(), count.target().floors(), count.indexes()));
-        network.serve(
+        served.serve(
                 RejectionMessages.ListFrom.class,
                 list -> hosted.ofShard(list.shard()).replica().rejections().list(list));
         loop.every(TICK, this::tick);

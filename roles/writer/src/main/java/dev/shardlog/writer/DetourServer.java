@@ -7,9 +7,6 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Detour;
-import dev.shardlog.reader.ClaimTails;
-import dev.shardlog.reader.ConfirmTails;
-import dev.shardlog.reader.Fetch;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
@@ -18,7 +15,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Passes on the requests of a client or reader that does not reach their shards' owner. The network bounds what is queued for that one. */
+/** Passes on the requests of a client that does not reach their shards' owner. The network bounds what is queued for that one. */
 final class DetourServer {
     /** The owner answers every entry within two seconds of its arrival. */
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -41,9 +38,6 @@ final class DetourServer {
         network.serve(Detour.ForLastEntries.class, detour -> ask(detour.to(), detour.question()));
         network.serve(Detour.ForHold.class, detour -> ask(detour.to(), detour.hold()));
         network.serve(Detour.ForRelease.class, detour -> ask(detour.to(), detour.release()));
-        network.serve(Fetch.Detour.class, detour -> ask(detour.to(), detour.read()));
-        network.serve(ClaimTails.Detour.class, detour -> ask(detour.to(), detour.read()));
-        network.serve(ConfirmTails.Detour.class, detour -> ask(detour.to(), detour.read()));
     }
 
     private <R> CompletableFuture<R> ask(Address writer, Request<R> request) {

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.detour.NodeDetourServer;
 import dev.shardlog.cluster.status.AskUnwritable;
 import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.log.Batch;
@@ -99,18 +100,19 @@ public final class Writer {
         this.takeovers = new Takeovers(
                 loop, metadata, new ChainReader(backends), tuning.log(), steering, sightings, tables, new Events());
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
-        network.serveInParts(Append.class, intake::append);
-        new DetourServer(network, metadata, contacts, presence.name()).serve();
-        aliases.serve(network);
-        network.serve(AskUnwritable.class, asked -> completedFuture(silentShards()));
-        network.serve(Fetch.class, tails::fetch);
-        network.serve(ConfirmTails.class, tails::confirm);
-        network.serve(ClaimTails.class, asked -> completedFuture(tails.claim(asked.shards())));
-        network.serve(
+        Network served = NodeDetourServer.on(network, metadata);
+        served.serveInParts(Append.class, intake::append);
+        new DetourServer(served, metadata, contacts, presence.name()).serve();
+        aliases.serve(served);
+        served.serve(AskUnwritable.class, asked -> completedFuture(silentShards()));
+        served.serve(Fetch.class, tails::fetch);
+        served.serve(ConfirmTails.class, tails::confirm);
+        served.serve(ClaimTails.class, asked -> completedFuture(tails.claim(asked.shards())));
+        served.serve(
                 Routes.Lookup.class,
                 lookup ->
                         completedFuture(metadata.state().routes().at(metadata.knowsTime() ? metadata.nowMicros() : 0)));
-        network.serve(
+        served.serve(
                 Preflight.class,
                 asked -> fallback.probe(asked.backend(), Duration.ofMillis(asked.limitMillis()))
                         .thenApply(took -> new Preflight.Passed(TimeUnit.MICROSECONDS.convert(took))));

@@ -4,7 +4,10 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
-/** Runs a range of seeds of {@link PartitionTrial}: {@code PartitionSeeds FIRST COUNT}. It lists those that fail or are slow. */
+/**
+ * Runs a range of seeds of {@link PartitionTrial}, or of {@link LinkTrial}: {@code PartitionSeeds FIRST COUNT [links]}. It lists
+ * those that fail or are slow.
+ */
 public final class PartitionSeeds {
     private static final Duration SLOW = Duration.ofSeconds(1);
 
@@ -17,7 +20,7 @@ public final class PartitionSeeds {
         AtomicLong slow = new AtomicLong();
         LongStream.range(first, first + count).parallel().forEach(seed -> {
             try {
-                PartitionTrial.Summary run = PartitionTrial.run(seed);
+                PartitionTrial.Summary run = arguments.length > 2 ? LinkTrial.run(seed) : PartitionTrial.run(seed);
                 if (run.longestWait().compareTo(SLOW) > 0) {
                     slow.incrementAndGet();
                     System.out.println("waited " + run.longestWait().toMillis() + " ms: " + run.story());

@@ -39,7 +39,7 @@ class CutHealthTest {
 
     @Test
     void aNodeThatAloneDoesNotReachAWriterSaysSo() {
-        cut(List.of("indexer-1"), List.of("writer-1"));
+        cut(List.of("indexer-1"), List.of("writer-1", "coordinator-1"));
         scene.call(0).await();
 
         assertThat(healthAt("indexer-1")).contains("\"red\"", "this node has no answer from the writer of shard 0");

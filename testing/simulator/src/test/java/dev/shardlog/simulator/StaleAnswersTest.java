@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,7 +113,7 @@ class StaleAnswersTest {
         Wires.Rule cut = scene.world
                 .wires()
                 .drop(message -> message.from().equals("indexer-1")
-                        && (message.to().startsWith("writer") || message.to().startsWith("broker")));
+                        && Stream.of("writer", "coordinator", "broker").anyMatch(message.to()::startsWith));
         if (writersRun) {
             scene.call(0).await();
         } else {

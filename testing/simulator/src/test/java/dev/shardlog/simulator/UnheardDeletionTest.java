@@ -96,7 +96,7 @@ class UnheardDeletionTest {
     @ValueSource(booleans = {false, true})
     void nothingIsDeletedWhileNobodyReachesAWriter(boolean bySwap) {
         http.await("PUT /next", "");
-        Wires.Rule cut = cutWriterFrom("metadata", "indexer");
+        Wires.Rule cut = cutWriterFrom("metadata", "indexer", "coordinator");
         CompletableFuture<Http.Answer> deletion = bySwap ? ask("POST /_aliases", SWAP) : ask("DELETE /shop", "");
         world.await(deletion);
         CompletableFuture<List<Ack>> acks = write("shop");
@@ -142,7 +142,7 @@ class UnheardDeletionTest {
         Wires.Rule deaf = cutWriterFrom("metadata");
         CompletableFuture<Http.Answer> deletion = ask("DELETE /shop", "");
         holdWarning(false);
-        Wires.Rule cut = cutWriterFrom("indexer");
+        Wires.Rule cut = cutWriterFrom("indexer", "coordinator");
         assertFails(deletion, REFUSED);
         CompletableFuture<List<Ack>> acks = write("shop");
         world.await(acks);
@@ -158,7 +158,7 @@ class UnheardDeletionTest {
         CompletableFuture<Http.Answer> deletion = ask("DELETE /shop", "");
         holdWarning(true).lift();
         world.runUntil(Duration.ofSeconds(1), "the deletion", () -> Names.isClearing(cluster.state(), "shop"));
-        Wires.Rule cut = cutWriterFrom("indexer");
+        Wires.Rule cut = cutWriterFrom("indexer", "coordinator");
         assertFails(deletion, STORED);
         CompletableFuture<List<Ack>> acks = write("shop");
         world.runFor(Duration.ofSeconds(3));

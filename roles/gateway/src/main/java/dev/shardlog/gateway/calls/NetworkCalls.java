@@ -5,6 +5,7 @@ import dev.shardlog.client.Numbered;
 import dev.shardlog.client.ProducerProgress;
 import dev.shardlog.client.Router;
 import dev.shardlog.cluster.client.MetadataClient;
+import dev.shardlog.cluster.detour.NodeDetours;
 import dev.shardlog.cluster.status.AskUnwritable;
 import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.documents.mapping.AliasHistory;
@@ -34,7 +35,7 @@ public final class NetworkCalls implements ClusterCalls {
     private final Router router;
     private final LogReader reader;
 
-    public NetworkCalls(Loop loop, Network network, MetadataClient metadata, Function<String, Backend> backends) {
+    public NetworkCalls(Loop loop, NodeDetours network, MetadataClient metadata, Function<String, Backend> backends) {
         this.network = network;
         this.metadata = metadata;
         this.backends = backends;

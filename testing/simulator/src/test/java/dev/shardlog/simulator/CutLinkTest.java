@@ -3,17 +3,18 @@ package dev.shardlog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 @Tag("slow")
-class CutLinkReadsTest {
+class CutLinkTest {
     private static final int DOCUMENTS = 12;
 
     /** There are three zones, of which the first two have an indexer each. */
@@ -58,8 +59,17 @@ class CutLinkReadsTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noRequestFailsOrWaitsTwoSecondsWhileAnyOneLinkHasFailed(long seed) {
+        assertThat(LinkTrial.run(seed).longestWait()).isLessThanOrEqualTo(Duration.ofSeconds(2));
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(24, 36);
+    }
+
     @Test
-    @KnownBug(id = "hang-41", failsWith = "a search goes round the link")
     void aGatewayThatReachesNoReplicaOfAPartitionSearchesThroughAnotherNode() {
         Scene scene = new Scene(1, new SimCluster.Shape(2, 1, 1, 2, 3, 1, 1, Duration.ofHours(1)), SimCluster.BROKERS);
         Http http = new Http(scene.cluster, "shop");
