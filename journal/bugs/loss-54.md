@@ -19,4 +19,6 @@
 
 **Cost.** One more synced write a second on each node while some shard takes writes on brokers, of 8 bytes for each shard. The effect on speed was not measured.
 
-**Tests.** In `OldBrokerDisksTest`, `aFallbackThatOnlyTwoRewoundBrokersHadKeepsItsPositions` was expected to fail before. `otherNodesDisksExposeTwoRewoundBrokersWhenNoLossWasAccepted` has the witnesses.
+**Tests.** In `OldBrokerDisksTest`, `aFallbackThatOnlyTwoRewoundBrokersHadKeepsItsPositions` was expected to fail before. `otherNodesDisksExposeTwoRewoundBrokersWhenNoLossWasAccepted` has the witnesses, and `RecoverOldBrokersTest` has them on real processes.
+
+**Found on the way.** That test first passed a loss unnoticed. Its cluster was seconds old, so the archive lacked the writer's address, and no other node had noted the writes yet. `recover` hears only the nodes whose folder or address it has.

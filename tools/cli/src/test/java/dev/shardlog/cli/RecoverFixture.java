@@ -72,7 +72,7 @@ abstract class RecoverFixture {
     }
 
     /** On busy cores an answer may go ahead of the archive. Until that debt is paid, health is yellow, and a recovery would lose it. */
-    private void awaitNoDebt() throws InterruptedException {
+    void awaitNoDebt() throws InterruptedException {
         while (await(api.health()).reasons().stream().anyMatch(reason -> reason.contains("archive"))) {
             Thread.sleep(POLL);
         }
@@ -84,8 +84,12 @@ abstract class RecoverFixture {
     }
 
     void copyMetadata() throws Exception {
-        long pid = cluster.process("metadata-1").orElseThrow().pid();
-        shell("trap 'kill -CONT " + pid + "' EXIT; kill -STOP " + pid + " && cp -r metadata-1/data old");
+        copyData("metadata-1", "old");
+    }
+
+    void copyData(String node, String to) throws Exception {
+        long pid = cluster.process(node).orElseThrow().pid();
+        shell("trap 'kill -CONT " + pid + "' EXIT; kill -STOP " + pid + " && cp -r " + node + "/data " + to);
     }
 
     void goOn(String... emptied) throws Exception {
