@@ -16,7 +16,11 @@ public enum Op {
     /** Deletes what the shard holds of an index. Deleting the index logs one in every shard. */
     DROP(5),
     /** Binds an idempotency key to one request. It changes no document. */
-    CLAIM(6);
+    CLAIM(6),
+/** A {@link #SET} of one nested object, which it names by a key. See {@link Write#setNested}. */
+SET_NESTED(7),
+/** Likewise an {@link #ADD}. */
+ADD_NESTED(8);
 
     private static final List<Op> ALL = List.of(values());
 
@@ -31,7 +35,11 @@ public enum Op {
         return this != DROP && this != CLAIM;
     }
 
-    /** The name that the HTTP API uses. */
+    public boolean adds() { return this == ADD || this == ADD_NESTED; }
+
+public boolean isNested() { return this == SET_NESTED || this == ADD_NESTED; }
+
+/** The name that the HTTP API uses. */
     public String label() {
         return name().toLowerCase(Locale.ROOT);
     }
@@ -42,7 +50,7 @@ public enum Op {
                 return op;
             }
         }
-        throw Failure.invalid("unknown op '" + label + "'; use upsert, set, add or delete");
+        throw Failure.invalid("unknown op '" + label + "'; use upsert, set, add, set_nested, add_nested or delete");
     }
 
     public byte code() {

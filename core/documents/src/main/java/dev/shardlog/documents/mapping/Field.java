@@ -112,7 +112,10 @@ public record Field(
                 && (fields.isEmpty() || fields.values().stream().allMatch(Field::isLive));
     }
 
-    /** How its dates are spelled. */
+    /** Whether each of its objects is matched by itself. */
+public boolean isNested() { return rare != null && rare.nesting() != null && !rare.disabled(); }
+
+/** How its dates are spelled. */
     public DateFormat dateFormat() {
         return rare == null || rare.format() == null
                 ? DateFormat.USUAL

@@ -21,7 +21,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** One field as OpenSearch's API spells it, without an object's members. */
 final class FieldJson {
-    private static final String SCALED = "scaled_float";
+    static final String NESTED = "nested";
+
+private static final String SCALED = "scaled_float";
     private static final int MAX_MULTI_FIELDS = 8;
     private static final int MAX_COPIES = 8;
     private static final int MAX_SHOWN_CHARS = 1024;
@@ -34,7 +36,7 @@ final class FieldJson {
     static Field parse(String path, JsonNode json) {
         String label = requireNonNullElse(text(json, "type"), "object");
         FieldType type = Arrays.stream(FieldType.values())
-                .filter(candidate -> candidate.label().equals(label.equals(SCALED) ? "double" : label))
+                .filter(candidate -> candidate.label().equals(label.equals(SCALED) ? "double" : label.equals(NESTED) ? "object" : label))
                 .findFirst()
                 .orElse(null);
         if (type == null) {
@@ -58,7 +60,8 @@ final class FieldJson {
         String number = leaf + "doc_values ignore_malformed=false ";
         String names = switch (type) {
             case "object" -> "type properties dynamic enabled";
-            case "text" ->
+            case NESTED -> "type properties dynamic enabled include_in_parent include_in_root";
+case "text" ->
                 leaf
                         + "analyzer search_analyzer norms term_vector eager_global_ordinals similarity=BM25 doc_values=false"
                         + " fielddata=false index_options=positions index_phrases=false position_increment_gap=100";
@@ -125,7 +128,8 @@ final class FieldJson {
                 type.equals("text") && !Json.flag(json, "norms", true),
                 false,
                 false,
-                shown.isEmpty() ? null : shown.toString());
+                shown.isEmpty() ? null : shown.toString(),
+type.equals(NESTED) ? new FieldOptions.Nesting(Json.flag(json, "include_in_parent", false), Json.flag(json, "include_in_root", false)) : null);
     }
 
     static FieldOptions.@Nullable Dynamic dynamicOf(JsonNode object) {
@@ -167,7 +171,12 @@ final class FieldJson {
         if (options.disabled()) {
             json.put("enabled", false);
         }
-        if (options.withoutNorms()) {
+        if (options.nesting() != null) {
+json.put("type", NESTED);
+if (options.nesting().inParent()) { json.put("include_in_parent", true); }
+if (options.nesting().inRoot()) { json.put("include_in_root", true); }
+}
+if (options.withoutNorms()) {
             json.put("norms", false);
         }
         if (options.shown() != null) {

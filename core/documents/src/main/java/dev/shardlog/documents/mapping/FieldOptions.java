@@ -1,5 +1,6 @@
 package dev.shardlog.documents.mapping;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param copied whether other fields are copied to it
  * @param late whether it ignores values, and came after its index, so that a replica may judge a write without knowing of it
  * @param shown JSON of the options that change nothing here
+ * @param nesting null unless it is an object of type {@code nested}
  */
 public record FieldOptions(
         @Nullable String searchAnalyzer,
@@ -27,8 +29,8 @@ public record FieldOptions(
         boolean withoutNorms,
         boolean copied,
         boolean late,
-        @Nullable String shown) {
-    public static final FieldOptions NONE = ofObject(null, false);
+        @Nullable String shown, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Nesting nesting) {
+ public static final FieldOptions NONE = ofObject(null, false);
 
     /** Their names are stored. */
     public enum Dynamic {
@@ -37,8 +39,11 @@ public record FieldOptions(
         STRICT
     }
 
-    static FieldOptions ofObject(@Nullable Dynamic dynamic, boolean late) {
-        return new FieldOptions(null, null, List.of(), 0, null, dynamic, false, false, false, late, null);
+    /** Whether the values of a nested object also count as those of the one around it, and of the document. */
+public record Nesting(boolean inParent, boolean inRoot) {}
+
+static FieldOptions ofObject(@Nullable Dynamic dynamic, boolean late) {
+        return new FieldOptions(null, null, List.of(), 0, null, dynamic, false, false, false, late, null, null);
     }
 
     /** Whether an object's undeclared members stay in the source alone. */
@@ -75,7 +80,6 @@ public record FieldOptions(
                 disabled,
                 withoutNorms,
                 isCopied,
-                isLate,
-                inert);
+                isLate, inert, nesting);
     }
 }

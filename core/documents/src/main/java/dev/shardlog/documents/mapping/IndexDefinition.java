@@ -18,13 +18,14 @@ public final class IndexDefinition {
     static final List<String> OPTIONS =
             List.of("dynamic", "dynamic_templates", "date_detection", "numeric_detection", "_meta");
 
-    public static final IndexDefinition NONE = new IndexDefinition(Json.object(), Json.object(), false, false);
+    public static final IndexDefinition NONE = new IndexDefinition(Json.object(), Json.object(), false, false, false);
 
     private static final int MOST_BYTES = 1 << 20;
 
     private final ObjectNode settings;
     private final ObjectNode options;
     private final boolean copies;
+private final boolean nests;
     private final byte[] stored;
     private final FieldOptions root;
     private final Analyses analyses;
@@ -35,11 +36,12 @@ public final class IndexDefinition {
     /**
      * @param late see {@link FieldOptions#late}
      * @param copies whether any field or template has {@code copy_to}
+* @param nests whether any is {@code nested}
      */
-    IndexDefinition(ObjectNode settings, ObjectNode options, boolean late, boolean copies) {
+    IndexDefinition(ObjectNode settings, ObjectNode options, boolean late, boolean copies, boolean nests) {
         this.stored = Json.write(Json.object()
                 .put("late", late)
-                .put("copies", copies)
+                .put("copies", copies).put("nests", nests)
                 .set("settings", settings)
                 .set("options", options));
         if (stored.length > MOST_BYTES) {
@@ -48,7 +50,7 @@ public final class IndexDefinition {
         }
         this.settings = settings;
         this.options = options;
-        this.copies = copies;
+        this.copies = copies; this.nests = nests;
         this.root = FieldOptions.ofObject(FieldJson.dynamicOf(options), late);
         JsonNode analysis = IndexSettings.nested(settings).at("/index/analysis");
         this.analyses = new Analyses(analysis.isMissingNode() ? Json.object() : analysis);
@@ -63,11 +65,11 @@ public final class IndexDefinition {
                 (ObjectNode) json.get("settings"),
                 (ObjectNode) json.get("options"),
                 json.get("late").booleanValue(),
-                json.get("copies").booleanValue());
+                json.get("copies").booleanValue(), json.path("nests").asBoolean(false));
     }
 
     IndexDefinition opened() {
-        return new IndexDefinition(settings, options.deepCopy().without("dynamic"), false, copies);
+        return new IndexDefinition(settings, options.deepCopy().without("dynamic"), false, copies, nests);
     }
 
     byte[] encode() {
@@ -100,7 +102,10 @@ public final class IndexDefinition {
         return copies;
     }
 
-    Analyses analyses() {
+    /** False if no field is {@code nested}, nor can become so by a template. */
+public boolean nests() { return nests; }
+
+Analyses analyses() {
         return analyses;
     }
 

@@ -104,7 +104,9 @@ public record Mapping(String index, long version, Map<String, Field> fields, Ind
         return Names.nameOf(index);
     }
 
-    /** The field that a query means by this path, which may be a multi-field such as {@code title.keyword}. */
+    public boolean isNested(String path) { Field field = fields.get(path); return field != null && field.isNested(); }
+
+/** The field that a query means by this path, which may be a multi-field such as {@code title.keyword}. */
     public @Nullable Field searchable(String path) {
         Field field = fields.get(path);
         if (field != null) {

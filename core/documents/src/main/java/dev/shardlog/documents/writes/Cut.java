@@ -39,6 +39,7 @@ public final class Cut {
     private String[] paths = new String[4];
     private int spans;
     private int textBytes;
+private byte[] outline = NestedObjects.NO_OUTLINE;
     private byte[] skeleton = PLACEHOLDER;
 
     private Cut(byte[] source) {
@@ -58,6 +59,7 @@ public final class Cut {
             }
         });
         cut.skeleton = cut.withPlaceholders();
+cut.outline = NestedObjects.outlineOf(mapping, source);
         return placeholders(cut.skeleton) == cut.spans ? cut : allText(source);
     }
 
@@ -140,7 +142,7 @@ public final class Cut {
     }
 
     /**
-     * The start of a SHA-256 of the text's values and their paths. If two documents of an index have the same, their text is
+     * The start of a SHA-256 of the text's values, their paths, and the outline of any {@link NestedObjects}. If two documents of an index have the same, their text is
      * indexed alike, and the skeleton of either joins with the text of the other.
      */
     public byte[] textHash() {
@@ -153,7 +155,8 @@ public final class Cut {
             sha.update(source, bounds[2 * span], bounds[2 * span + 1] - bounds[2 * span]);
             sha.update((byte) 0xFF);
         }
-        return Arrays.copyOf(sha.digest(), HASH_BYTES);
+        sha.update(outline);
+return Arrays.copyOf(sha.digest(), HASH_BYTES);
     }
 
     /** The source that has these parts. */

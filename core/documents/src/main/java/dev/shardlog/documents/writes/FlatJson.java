@@ -20,23 +20,29 @@ final class FlatJson {
 
     /** Null unless the bytes are such an object. */
     static @Nullable Members of(byte[] bytes) {
-        return new FlatJson(bytes).object();
+        return new FlatJson(bytes).whole(false);
     }
 
-    private @Nullable Members object() {
-        if (!takeMark('{')) {
-            return null;
-        }
+    /** The same, but a member may be such an object itself. */
+static @Nullable Members ofTwoLevels(byte[] bytes) { return new FlatJson(bytes).whole(true); }
+
+private @Nullable Members whole(boolean twoLevels) {
+ Members members = object(twoLevels);
+ skipSpace();
+ return at == bytes.length ? members : null;
+}
+
+private @Nullable Members object(boolean twoLevels) { if (!takeMark('{')) { return null; }
         Members members = new Members(bytes);
         do {
-            if (members.size() == MOST_MEMBERS || !takeMember(members) || members.repeatsLastName()) {
+            if (members.size() == MOST_MEMBERS || !takeMember(members, twoLevels) || members.repeatsLastName()) {
                 return null;
             }
         } while (takeMark(','));
-        return takeMark('}') && at == bytes.length ? members : null;
+        return take('}') ? members : null;
     }
 
-    private boolean takeMember(Members members) {
+    private boolean takeMember(Members members, boolean twoLevels) {
         int start = at;
         if (!takeString()) {
             return false;
@@ -48,7 +54,8 @@ final class FlatJson {
         int valueStart = at;
         boolean taken = switch (peek()) {
             case '"' -> takeString();
-            case 't' -> takeWord("true");
+            case '{' -> twoLevels && object(false) != null;
+case 't' -> takeWord("true");
             case 'f' -> takeWord("false");
             default -> takeNumber();
         };

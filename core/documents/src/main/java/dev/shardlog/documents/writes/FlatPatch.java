@@ -24,7 +24,16 @@ final class FlatPatch implements DocumentWalker.Sink, LiveValues.Changes {
     /** Null if it is no such write, or changes nothing and asks to be skipped. Throws if a value does not fit. */
     static @Nullable Amendment apply(
             Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte[] skeleton) {
-        Members given = FlatJson.of(record.write().doc());
+        return apply(mapping, record, conditions, "", record.write().doc(), skeleton);
+}
+
+/**
+ * The same for any object of a skeleton.
+ *
+ * @param prefix of the paths of its members
+ */
+static @Nullable Amendment apply(Mapping mapping, LogRecord record, @Nullable Conditions conditions, String prefix, byte[] doc, byte[] skeleton) {
+Members given = FlatJson.of(doc);
         if (given == null || given.hasDottedName()) {
             return null;
         }
@@ -34,19 +43,19 @@ final class FlatPatch implements DocumentWalker.Sink, LiveValues.Changes {
         }
 
         JsonObject present = new JsonObject(old);
-        Members values = record.write().op() == Op.ADD ? FlatJson.of(present.sums(new JsonObject(given))) : given;
+        Members values = record.write().op().adds() ? FlatJson.of(present.sums(new JsonObject(given))) : given;
         FlatPatch patch = new FlatPatch();
-        if (values == null || !patch.fits(mapping, record.rules(), old, values)) {
+        if (values == null || !patch.fits(mapping, record.rules(), prefix, old, values)) {
             return null;
         }
         JsonObject change = new JsonObject(values);
         return Edit.isSkipped(conditions, present, change) ? null : new Amendment(present.merge(change), patch);
     }
 
-    private boolean fits(Mapping mapping, int rules, Members old, Members values) {
+    private boolean fits(Mapping mapping, int rules, String prefix, Members old, Members values) {
         DocumentWalker walker = DocumentWalker.ofRecord(mapping, this, rules);
         for (int member = 0; member < values.size(); member++) {
-            String path = values.name(member);
+            String path = prefix.isEmpty() ? values.name(member) : prefix + values.name(member);
             Field field = mapping.fields().get(path);
             if (field == null || Cut.isText(field, values.end(member) - values.valueStart(member))) {
                 return false;

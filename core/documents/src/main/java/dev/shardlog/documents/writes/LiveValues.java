@@ -13,6 +13,9 @@ public final class LiveValues {
     /** For each field whose values differ, it is given all the values that the field has now, and then told of the field. */
     public interface Sink extends DocumentWalker.Sink {
         void changed(String path, Field field) throws IOException;
+
+/** The changes that follow are those of one of the {@link NestedObjects}. The document's own come before all such. */
+default void enter(String path, int ordinal) {}
     }
 
     /** The fields of a document whose values differ. */
@@ -31,12 +34,26 @@ public final class LiveValues {
     }
 
     public static void compare(Mapping mapping, byte[] before, byte[] after, Sink sink) throws IOException {
-        if (Cut.isObject(before)) {
+        if (Cut.isObject(before) && mapping.definition().nests()) {
+new LiveValues(mapping, sink).compare(NestedObjects.of(mapping, before), NestedObjects.of(mapping, after));
+} else if (Cut.isObject(before)) {
             new LiveValues(mapping, sink).compare(JsonSpans.of(before), JsonSpans.of(after));
         }
     }
 
-    /** Without dotted names, all the values of a field are in one member, and the members that are the same can be skipped. */
+    private void compare(NestedObjects old, NestedObjects now) throws IOException {
+ compare(old.root().texts(), now.root().texts());
+ for (int i = 0; i < now.children().size(); i++) {
+  NestedObjects.Part was = old.children().get(i);
+  NestedObjects.Part is = now.children().get(i);
+  if (!is.hasBytesOf(was)) {
+   sink.enter(is.path(), is.ordinal());
+   compare(was.texts(), is.texts());
+  }
+ }
+}
+
+/** Without dotted names, all the values of a field are in one member, and the members that are the same can be skipped. */
     private void compare(Members old, Members now) throws IOException {
         if (old.hasDottedName() || now.hasDottedName()) {
             compare(valuesOf(old, 0, old.size()), valuesOf(now, 0, now.size()));
@@ -49,7 +66,7 @@ public final class LiveValues {
             if (was >= 0 && old.hasValueOf(was, now, is)) {
                 continue;
             }
-            if (isScalar(now, is) && (was < 0 || isScalar(old, was))) {
+            if (now.isScalar(is) && (was < 0 || old.isScalar(was))) {
                 change(now.name(is), List.of(JsonSpans.textOf(now.bytes(), now.valueStart(is), now.end(is))));
             } else {
                 compare(was < 0 ? Map.of() : valuesOf(old, was, was + 1), valuesOf(now, is, is + 1));
@@ -62,10 +79,7 @@ public final class LiveValues {
         }
     }
 
-    private static boolean isScalar(Members members, int member) {
-        byte lead = members.lead(member);
-        return lead != '{' && lead != '[' && lead != 'n';
-    }
+    
 
     /** By path, for some of the members. */
     private static Map<String, List<String>> valuesOf(Members members, int from, int to) {

@@ -80,7 +80,9 @@ final class Members {
         return lead(member) == '{';
     }
 
-    boolean hasDottedName() {
+    boolean isScalar(int member) { byte lead = lead(member); return lead != '{' && lead != '[' && lead != 'n'; }
+
+boolean hasDottedName() {
         for (int member = 0; !plain && member < size; member++) {
             if (name(member).contains(".")) {
                 return true;

@@ -37,7 +37,7 @@ final class ColumnWriter {
 
     private void recount() {
         long bytes = column.changingBytes();
-        segment.bytes += bytes - countedBytes;
+        segment.root.bytes += bytes - countedBytes;
         countedBytes = bytes;
     }
 

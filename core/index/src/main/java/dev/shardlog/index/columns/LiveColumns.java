@@ -1,5 +1,6 @@
 package dev.shardlog.index.columns;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -71,20 +72,23 @@ public final class LiveColumns implements AutoCloseable {
      * @param documents called by the writer for each view
      */
     public SegmentColumns prepare(LeafReader reader, Supplier<SegmentDocuments> documents) throws IOException {
-        Set<String> changing = new HashSet<>();
-        segments.forEach(other -> other.writers.forEach((field, writer) -> {
+return prepare(reader, List.of(), documents);
+}
+
+/** The same for a segment with nested objects, whose readers stay open as long as its own. */
+public SegmentColumns prepare(LeafReader reader, List<ChildSpace> spaces, Supplier<SegmentDocuments> documents) throws IOException {
+Set<String> changing = new HashSet<>(); segments.stream().flatMap(LiveColumns::withChildren).forEach(other -> other.writers.forEach((field, writer) -> {
             if (writer.column().changed().count() > 0) {
                 changing.add(field);
             }
         }));
-        SegmentColumns segment = new SegmentColumns(reader, documents);
-        for (FieldInfo field : reader.getFieldInfos()) {
+        SegmentColumns segment = new SegmentColumns(reader, documents, spaces, null); for (SegmentColumns each : withChildren(segment).toList()) { for (FieldInfo field : each.reader().getFieldInfos()) {
             if (changing.contains(field.name) && shownBytes + segment.bytes < mostBytes / 2) {
-                writerOf(segment, field.name, field.getDocValuesType() == DocValuesType.SORTED_SET);
-            }
-        }
-        return segment;
-    }
+                writerOf(each, field.name, field.getDocValuesType() == DocValuesType.SORTED_SET); } } } return segment; }
+
+private static Stream<SegmentColumns> withChildren(SegmentColumns segment) {
+return Stream.concat(Stream.of(segment), segment.children().stream().map(SegmentColumns.Children::columns));
+}
 
     /** All its documents are dead at first. Its reader is retained until it is dropped and no view has it. */
     public void add(SegmentColumns segment) {

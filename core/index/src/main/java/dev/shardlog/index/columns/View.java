@@ -1,5 +1,6 @@
 package dev.shardlog.index.columns;
 
+import java.util.function.Function;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ public final class View implements AutoCloseable {
                 revision,
                 segments.stream()
                         .filter(segment -> segment.liveCount() > 0)
-                        .map(segment -> new Leaf(segment, revision))
+                        .map(segment -> new Leaf(segment, revision, segment.showDocuments()))
                         .toList());
     }
 
@@ -45,6 +46,12 @@ public final class View implements AutoCloseable {
         Revision alone = new Revision(revision.number, Map.of());
         List<Leaf> copies = new ArrayList<>();
         for (Leaf leaf : leaves) {
+copies.add(detach(leaf, alone, fields, memory));
+        }
+        return new View(alone, copies);
+    }
+
+    private static Leaf detach(Leaf leaf, Revision alone, Predicate<String> fields, LongConsumer memory) throws IOException {
             memory.accept(leaf.live.ramBytesUsed());
             Map<String, Column> columns = new HashMap<>();
             for (String field : leaf.segment.writers.keySet()) {
@@ -57,12 +64,12 @@ public final class View implements AutoCloseable {
                     columns.put(field, copy);
                 }
             }
-            copies.add(new Leaf(leaf, alone, columns));
-        }
-        return new View(alone, copies);
-    }
+List<Leaf> children = new ArrayList<>();
+for (Leaf child : leaf.children) { children.add(detach(child, alone, fields, memory)); }
+return new Leaf(leaf, alone, columns, children, leaf.documents);
+}
 
-    /** For one who holds it, and lends it to another, who closes it too. */
+/** For one who holds it, and lends it to another, who closes it too. */
     public View retain() {
         holders.incrementAndGet();
         return this;
@@ -100,22 +107,25 @@ public final class View implements AutoCloseable {
         /** Null unless its view is detached. */
         private final @Nullable Map<String, Column> copies;
 
-        private Leaf(Leaf original, Revision revision, Map<String, Column> copies) {
+        private final List<Leaf> children;
+
+private Leaf(Leaf original, Revision revision, @Nullable Map<String, Column> copies, List<Leaf> children, SegmentDocuments documents) { this.children = children;
             this.segment = original.segment;
             this.revision = revision;
             this.live = original.live;
             this.liveCount = original.liveCount;
-            this.documents = original.documents;
+            this.documents = documents;
             this.copies = copies;
         }
 
-        private Leaf(SegmentColumns segment, Revision revision) {
+        private Leaf(SegmentColumns segment, Revision revision, SegmentDocuments documents) {
+this.children = segment.children().isEmpty() ? List.of() : segment.children().stream().map(each -> new Leaf(each.columns(), revision, documents)).toList();
             this.copies = null;
             this.segment = segment;
             this.revision = revision;
             this.live = segment.showLive();
             this.liveCount = segment.liveCount();
-            this.documents = segment.showDocuments();
+            this.documents = documents;
         }
 
         public SegmentColumns segment() {
@@ -148,7 +158,18 @@ public final class View implements AutoCloseable {
             return documents;
         }
 
-        /** As plain Lucene, with the view's values and live documents. It needs no closing. */
+        /** One for each of its segment's {@link SegmentColumns#children}. They cannot read their {@link #documents}. */
+public List<Leaf> children() { return children; }
+
+/** Null if the segment has nothing in the space of this path. */
+public @Nullable Leaf childrenAt(String path, Function<ChildSpace, SegmentDocuments> reader) {
+ SegmentColumns.Children found = segment.childrenAt(path);
+ if (found == null) { return null; }
+ Leaf child = children.get(segment.children().indexOf(found));
+ return new Leaf(child, revision, child.copies, List.of(), reader.apply(found.space()));
+}
+
+/** As plain Lucene, with the view's values and live documents. It needs no closing. */
         public LeafReader current() {
             return new CurrentReader(this);
         }

@@ -1,5 +1,6 @@
 package dev.shardlog.index.sources;
 
+import dev.shardlog.documents.writes.NestedObjects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.writes.Cut;
@@ -94,7 +95,12 @@ public record Row(byte[] bytes) {
         return Arrays.copyOfRange(bytes, keyEnd(), bytes.length);
     }
 
-    public boolean hasTextOf(Row other) {
+    /** It has no more nested objects than this. */
+public int mostChildren() {
+ return Math.min(NestedObjects.MOST, bytes[keyEnd()] == '"' ? textBytes() / 3 : NestedObjects.mostIn(skeleton()));
+}
+
+public boolean hasTextOf(Row other) {
         return Arrays.equals(bytes, HASH, SHARD_AND_KEY, other.bytes, HASH, SHARD_AND_KEY);
     }
 

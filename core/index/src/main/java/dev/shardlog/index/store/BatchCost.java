@@ -1,5 +1,6 @@
 package dev.shardlog.index.store;
 
+import dev.shardlog.documents.mapping.FieldOptions;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
@@ -26,7 +27,10 @@ final class BatchCost {
     /** For each byte of a document, and each way in which it may be indexed. */
     private static final int HEAP_OF_VALUES = 4;
 
-    /** Few analysers make more words of each character of real text. */
+    /** For a nested object, apart from its values. */
+private static final long HEAP_OF_CHILD = 128;
+
+/** Few analysers make more words of each character of real text. */
     private static final int USUAL_GROWTH = 16;
 
     /** What is known of an index's documents without reading them. */
@@ -40,15 +44,28 @@ final class BatchCost {
         int analysers;
 
         Shape(Mapping mapping) {
-            for (Field field : mapping.fields().values()) {
-                int own = Math.max(USUAL_WAYS, 1 + field.fields().size());
+            for (Map.Entry<String, Field> entry : mapping.fields().entrySet()) {
+Field field = entry.getValue();
+int copies = mapping.definition().nests() ? copiesOf(mapping, entry.getKey()) : 1;
+int own = copies * Math.max(USUAL_WAYS, 1 + field.fields().size());
                 fieldsLeft += own;
                 ways = Math.max(ways, own);
-                analysers = Math.max(analysers, analysersOf(field));
+                analysers = Math.max(analysers, copies * analysersOf(field));
             }
         }
 
-        private static int analysersOf(Field field) {
+        /** In how many objects a value is indexed at most, or a nested object counted. */
+private static int copiesOf(Mapping mapping, String path) {
+ int copies = 1;
+ for (String outer = Mapping.parentOf(path); !outer.isEmpty(); outer = Mapping.parentOf(outer)) {
+  Field around = mapping.fields().get(outer);
+  FieldOptions.Nesting nesting = around == null ? null : around.options().nesting();
+  copies += nesting != null && (nesting.inParent() || nesting.inRoot() || mapping.isNested(path)) ? 1 : 0;
+ }
+ return copies;
+}
+
+private static int analysersOf(Field field) {
             int count = field.type() == FieldType.TEXT && field.indexed() ? 1 : 0;
             for (Field other : field.fields().values()) {
                 count += analysersOf(other);
@@ -106,6 +123,7 @@ final class BatchCost {
         fields += more;
         heapBytes +=
                 sourceBytes * shape.ways * HEAP_OF_VALUES + (long) row.textBytes() * shape.analysers * HEAP_OF_TEXT;
+if (mapping.definition().nests()) { heapBytes += HEAP_OF_CHILD * row.mostChildren(); }
     }
 
     /**

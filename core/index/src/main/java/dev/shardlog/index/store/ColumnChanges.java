@@ -24,11 +24,16 @@ final class ColumnChanges implements LiveValues.Sink {
     /** A document's new values in one column. */
     sealed interface Edit {
         String field();
+
+Target target();
     }
 
-    private record Numbers(String field, long[] values) implements Edit {}
+    /** A document of a segment, or one of its children. */
+record Target(SegmentColumns segment, int doc) {}
 
-    private record Keywords(String field, boolean indexed, List<String> terms) implements Edit {}
+private record Numbers(Target target, String field, long[] values) implements Edit {}
+
+    private record Keywords(Target target, String field, boolean indexed, List<String> terms) implements Edit {}
 
     private final LiveColumns columns;
     private final BooleanSupplier hasRoom;
@@ -36,6 +41,9 @@ final class ColumnChanges implements LiveValues.Sink {
     private final List<Value> values = new ArrayList<>();
     private final List<Edit> found = new ArrayList<>();
     private @Nullable Mapping compared;
+private @Nullable Target root;
+/** Null for a child that was not indexed, since its index had been deleted. */
+private @Nullable Target target;
 
     /** @param hasRoom whether another column may be loaded */
     ColumnChanges(LiveColumns columns, BooleanSupplier hasRoom) {
@@ -53,16 +61,17 @@ final class ColumnChanges implements LiveValues.Sink {
             throws IOException {
         found.clear();
         names.enter(mapping.index());
-        compared = mapping;
-        changes.tell(this);
+        compared = mapping; root = new Target(segment, doc); target = root;
+        changes.tell(this); root = null; target = null;
         List<Edit> edits = new ArrayList<>(found.size());
         for (Edit edit : found) {
-            if (!segment.isLoaded(edit.field()) && !hasRoom.getAsBoolean()) {
+            Target at = edit.target();
+if (!at.segment().isLoaded(edit.field()) && !hasRoom.getAsBoolean()) {
                 return null;
             }
             boolean differs = switch (edit) {
-                case Numbers numbers -> columns.loadForNumbers(segment, doc, edit.field(), numbers.values());
-                case Keywords keywords -> columns.loadForKeywords(segment, doc, edit.field(), keywords.terms());
+                case Numbers numbers -> columns.loadForNumbers(at.segment(), at.doc(), edit.field(), numbers.values());
+                case Keywords keywords -> columns.loadForKeywords(at.segment(), at.doc(), edit.field(), keywords.terms());
             };
             if (differs) {
                 edits.add(edit);
@@ -71,12 +80,11 @@ final class ColumnChanges implements LiveValues.Sink {
         return edits;
     }
 
-    void make(SegmentColumns segment, int doc, List<Edit> edits) throws IOException {
-        for (Edit edit : edits) {
+    void make(List<Edit> edits) throws IOException { for (Edit edit : edits) { Target at = edit.target();
             switch (edit) {
-                case Numbers numbers -> columns.setNumbers(segment, doc, edit.field(), numbers.values());
+                case Numbers numbers -> columns.setNumbers(at.segment(), at.doc(), edit.field(), numbers.values());
                 case Keywords keywords ->
-                    columns.setKeywords(segment, doc, edit.field(), keywords.indexed(), keywords.terms());
+                    columns.setKeywords(at.segment(), at.doc(), edit.field(), keywords.indexed(), keywords.terms());
             }
         }
     }
@@ -94,9 +102,14 @@ final class ColumnChanges implements LiveValues.Sink {
 
     @Override
     public void changed(String path, Field field) {
-        write(path, field);
-        values.clear();
-    }
+        if (target != null) { write(path, field); } values.clear(); }
+
+@Override
+public void enter(String path, int ordinal) {
+ SegmentColumns.Children children = requireNonNull(root).segment().childrenAt(path);
+ int child = children == null ? -1 : children.space().childOf(root.doc(), names.of(path), ordinal);
+ target = children == null || child < 0 ? null : new Target(children.columns(), child);
+}
 
     private void write(String path, Field field) {
         if (field.docValues() && field.type().isNumeric()) {
@@ -111,7 +124,7 @@ final class ColumnChanges implements LiveValues.Sink {
                     terms.add(requireNonNull(value.term));
                 }
             }
-            found.add(new Keywords(names.of(path), field.indexed(), terms));
+            found.add(new Keywords(requireNonNull(target), names.of(path), field.indexed(), terms));
         }
         for (Map.Entry<String, Field> other : field.fields().entrySet()) {
             write(path + "." + other.getKey(), other.getValue());
@@ -126,6 +139,6 @@ final class ColumnChanges implements LiveValues.Sink {
                 numbers[count++] = value.number;
             }
         }
-        found.add(new Numbers(names.of(path), count == numbers.length ? numbers : Arrays.copyOf(numbers, count)));
+        found.add(new Numbers(requireNonNull(target), names.of(path), count == numbers.length ? numbers : Arrays.copyOf(numbers, count)));
     }
 }

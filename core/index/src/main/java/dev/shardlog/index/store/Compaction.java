@@ -27,9 +27,7 @@ record Compaction(List<TableSegment> segments, long freed, long written) {
         List<Candidate> all = new ArrayList<>();
         for (TableSegment segment : segments) {
             BitSet live = new BitSet();
-            for (FieldInfo field : LiveFields.of(segment.stored.reader(), segment.live)) {
-                live.set(numbers.computeIfAbsent(field.name, first -> numbers.size()));
-            }
+            for (String field : LiveFields.namesIn(segment)) { live.set(numbers.computeIfAbsent(field, first -> numbers.size())); }
             all.add(new Candidate(segment, live));
         }
         all.removeIf(candidate -> candidate.live().cardinality() > mostFields);

@@ -1,5 +1,7 @@
 package dev.shardlog.index.store;
 
+import dev.shardlog.index.columns.ChildSpace;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -15,14 +17,22 @@ import org.apache.lucene.store.NoLockFactory;
 final class SegmentFolder extends BaseDirectory {
     private final SharedFiles files;
     private final String prefix;
-    private final Set<String> names = new ConcurrentSkipListSet<>();
+    private final Set<String> names;
 
     SegmentFolder(SharedFiles files, String id, Collection<String> present) {
-        super(NoLockFactory.INSTANCE);
+        this(files, new ConcurrentSkipListSet<>(present), prefixOf(id));
+}
+
+private SegmentFolder(SharedFiles files, Set<String> names, String prefix) {
+super(NoLockFactory.INSTANCE);
         this.files = files;
-        this.prefix = prefixOf(id);
-        names.addAll(present);
-    }
+        this.prefix = prefix; this.names = names; }
+
+/** Where one of its {@link ChildSpace}s lies. Those files are among its own. */
+SegmentFolder space(int number) { return new SegmentFolder(files, names, prefix + "n" + number + "."); }
+
+/** The numbers of those that it has. */
+List<Integer> spaces() { return IntStream.range(0, ChildSpace.COUNT).filter(number -> space(number).listAll().length > 0).boxed().toList(); }
 
     static String prefixOf(String id) {
         return id + ".";
@@ -40,7 +50,7 @@ final class SegmentFolder extends BaseDirectory {
 
     @Override
     public String[] listAll() {
-        return names.stream().map(name -> name.substring(prefix.length())).toArray(String[]::new);
+        return names.stream().filter(name -> name.startsWith(prefix)).map(name -> name.substring(prefix.length())).toArray(String[]::new);
     }
 
     @Override

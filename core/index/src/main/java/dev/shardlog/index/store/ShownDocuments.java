@@ -170,7 +170,7 @@ final class ShownDocuments {
         setRow(place.segment(), place.doc(), row);
         place.segment().noteUnsaved(place.doc());
         unpublished = true;
-        columnChanges.make(place.segment().stored.columns(), place.doc(), edits);
+        columnChanges.make(edits);
     }
 
     private void setRow(TableSegment segment, int doc, @Nullable Row row) {

@@ -1,0 +1,125 @@
+package dev.shardlog.documents.writes;
+
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.documents.mapping.FieldOptions;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.documents.mapping.Mapping;
+import org.jspecify.annotations.Nullable;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.protocol.WriteRules;
+import static java.util.Objects.requireNonNull;
+/**
+ * A set or an add of one of a document's {@link NestedObjects}: the first at a path whose members have the values of a key.
+ *
+ * <pre>{"path": "variants", "key": {"sku": "A-1"}, "values": {"price": 24.5}}</pre>
+ */
+final class NestedPatch implements JsonSpans.ObjectTest {
+    private final String path;
+    private final Members key;
+    private final String[] keyTexts;
+    private final byte[] values;
+
+    /** Of the object that was tried last. */
+    private int ordinal = -1;
+    private int start;
+    private int end;
+
+    private NestedPatch(String path, Members key, byte[] values) {
+        this.path = path;
+        this.key = key;
+        this.values = values;
+        this.keyTexts = new String[key.size()];
+        Arrays.setAll(keyTexts, member -> textOf(key, member));
+    }
+
+    /** Null unless it has just the three members. */
+    private static @Nullable NestedPatch of(Members doc) {
+        String path = null;
+        byte[] key = null;
+        byte[] values = null;
+        for (int member = 0; member < doc.size(); member++) {
+            switch (doc.name(member)) {
+                case "path" -> path = doc.lead(member) == '"' ? textOf(doc, member) : null;
+                case "key" -> key = doc.isObject(member) ? doc.value(member) : null;
+                case "values" -> values = doc.isObject(member) ? doc.value(member) : null;
+                default -> { return null; }
+            }
+        }
+        return path == null || key == null || values == null ? null : new NestedPatch(path, JsonSpans.of(key), values);
+    }
+
+    /** The source afterwards, which the caller has to check. */
+    static byte[] apply(Mapping mapping, Write write, byte[] source) {
+        JsonObject.checked(write.doc());
+        WriteRules.checkDocument(write);
+        NestedPatch patch = requireNonNull(of(JsonSpans.of(write.doc())));
+        // A replica that does not know the path yet has no object there, so it gives the same reason.
+        if (!mapping.isNested(patch.path) || !JsonSpans.anyObject(source, patch.path, patch)) {
+            throw Failure.invalid("the document has no nested object with this key at this path");
+        }
+        JsonObject present = new JsonObject(Arrays.copyOfRange(source, patch.start, patch.end));
+        JsonObject given = new JsonObject(patch.values);
+        boolean adds = write.op().adds();
+        if (present.needsPaths(given) || (!adds && present.hasOtherSpellings(given))) {
+            PathEditor editor = new PathEditor(present);
+            return patch.replace(source, adds ? editor.apply(given, true) : editor.set(given));
+        }
+        return patch.replace(source, present.merge(adds ? new JsonObject(present.sums(given)) : given));
+    }
+
+    /** The same for a skeleton, if the key is live and the values are a {@link FlatPatch}. Otherwise null. */
+    static @Nullable Amendment amend(Mapping mapping, LogRecord record, byte[] before) {
+        Members doc = FlatJson.ofTwoLevels(record.write().doc());
+        NestedPatch patch = doc == null ? null : of(doc);
+        if (patch == null || !mapping.isNested(patch.path) || !patch.hasLiveKey(mapping) || !JsonSpans.anyObject(before, patch.path, patch)) {
+            return null;
+        }
+        Amendment own = FlatPatch.apply(mapping, record, null, patch.path + ".", patch.values, Arrays.copyOfRange(before, patch.start, patch.end));
+        if (own == null) {
+            return null;
+        }
+        byte[] after = patch.replace(before, own.skeleton());
+        FieldOptions.Nesting nesting = requireNonNull(requireNonNull(mapping.fields().get(patch.path)).options().nesting());
+        return new Amendment(after, sink -> {
+            if (nesting.inParent() || nesting.inRoot()) {
+                LiveValues.compare(mapping, before, after, sink);
+            } else {
+                sink.enter(patch.path, patch.ordinal);
+                own.changes().tell(sink);
+            }
+        });
+    }
+
+    private boolean hasLiveKey(Mapping mapping) {
+        for (int member = 0; member < key.size(); member++) {
+            if (Cut.isText(mapping.fields().get(path + "." + key.name(member)), key.end(member) - key.valueStart(member))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public boolean accepts(Members object, int from, int to) {
+        ordinal++;
+        start = from;
+        end = to;
+        for (int member = 0; member < key.size(); member++) {
+            int found = object.find(key, member);
+            if (found < 0 || !object.isScalar(found) || !textOf(object, found).equals(keyTexts[member])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static String textOf(Members object, int member) {
+        return JsonSpans.textOf(object.bytes(), object.valueStart(member), object.end(member));
+    }
+
+    private byte[] replace(byte[] json, byte[] object) {
+        return ByteBuffer.allocate(json.length - (end - start) + object.length).put(json, 0, start).put(object).put(json, end, json.length - end).array();
+    }
+}
