@@ -69,7 +69,7 @@ record SearchRequest(
             List<Mapping> mappings, JsonNode json, Paging page, long nowMillis, SearchMemory.Reservation memory) {
         AggregationParser parser = new AggregationParser(mappings, nowMillis);
         List<Aggregation> aggregations = parser.parse(json);
-        ObjectNode queries = SearchPlan.queriesOf(json, parser);
+        ObjectNode queries = SearchPlan.queriesOf(json, page, parser);
         if (json.has("suggest") && !json.has("query") && aggregations.isEmpty()) {
             // As in OpenSearch, one that only suggests finds nothing.
             queries.putObject("query").putObject("match_none");

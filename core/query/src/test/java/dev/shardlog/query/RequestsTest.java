@@ -37,7 +37,7 @@ class RequestsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            {"knn": {}, "query": {"nested": {}}, "sort": {"n": {"x": 1}}} | [knn] is not supported in [search]; [x] is not supported in [sort]; query [nested]
+            {"knn": {}, "query": {"has_child": {}}, "sort": {"n": {"x": 1}}} | [knn] is not supported in [search]; [x] is not supported in [sort]; query [has_child]
             {"query": {"script": {"script": "a"}}}                      | query [script] is not supported
             {"query": {"match": {"t": {"query": "a", "x": 1, "y": 2}}}} | [x] is not supported in [match]; [y] is not supported in [match]
             {"query": {"match": {"t": "a", "n": 1}}}                    | exactly one member

@@ -1,5 +1,7 @@
 package dev.shardlog.index.aggregations;
 
+import dev.shardlog.query.queries.Enclosed;
+import dev.shardlog.query.aggregations.NestedAggregation;
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.details.HitDetailer;
 import dev.shardlog.index.hits.FieldReader;
@@ -54,6 +56,9 @@ public final class Aggregator {
     private final Matches root;
     private final TopHitsAggregator topHits;
     private final FilterAggregator filters;
+private final NestedAggregator nested;
+/** That of the nested objects that it aggregates; empty for documents. */
+private final String path;
 
     /** @param root the matches of the search's query */
     public Aggregator(
@@ -62,8 +67,10 @@ public final class Aggregator {
             TermDictionaries dictionaries,
             Budget budget,
             Search.Scope scope,
-            Translator translator,
-            Matches root) {
+            Translator translator, Matches root) { this(segments, workers, dictionaries, budget, scope, translator, root, ""); }
+
+private Aggregator(List<SearchedSegment> segments, SegmentWorkers workers, TermDictionaries dictionaries, Budget budget, Search.Scope scope, Translator translator, Matches root, String path) {
+this.path = path; this.nested = new NestedAggregator(root);
         this.segments = segments;
         this.workers = workers;
         this.dictionaries = dictionaries;
@@ -72,7 +79,7 @@ public final class Aggregator {
         this.translator = translator;
         this.root = root;
         this.filters = new FilterAggregator(root);
-        this.topHits = new TopHitsAggregator(root, scope.query());
+        this.topHits = new TopHitsAggregator(root, new Enclosed("", scope.query()));
         this.detailer = new HitDetailer(scope, translator, budget);
     }
 
@@ -104,12 +111,16 @@ public final class Aggregator {
             case TopHitsAggregation hits -> topHits.run(this, hits, docs);
             case HistogramAggregation histogram -> HistogramAggregator.run(this, histogram, children, docs);
             case MetricAggregation metric -> MetricAggregator.run(this, metric, docs);
-            case RangeAggregation ranges -> RangeAggregator.run(this, ranges, children, docs);
+            case NestedAggregation other -> nested.run(this, other, children, docs);
+case RangeAggregation ranges -> RangeAggregator.run(this, ranges, children, docs);
             case TermsAggregation terms -> TermsAggregator.run(this, terms, children, docs);
         };
     }
 
-    private Buckets global(List<Aggregation> children) throws IOException {
+    /** One for these objects at another path. */
+Aggregator at(String other, Matches all) { return new Aggregator(segments, workers, dictionaries, budget, scope, translator, all, other); }
+
+private Buckets global(List<Aggregation> children) throws IOException {
         Matches all = everything();
         budget.countBuckets(1);
         Aggregator unbounded = new Aggregator(
@@ -137,13 +148,12 @@ public final class Aggregator {
         return new Bucket(key, documents, all(children, within));
     }
 
-    /** All the documents of the index. */
+    /** All the documents of the index, or at least all its objects at the path. */
     Matches everything() throws IOException {
         Window window = new Window();
         Clause all = translator.everything();
         Matches found = new Matches(budget::hold);
-        for (SearchedSegment segment : segments) {
-            Matcher matcher = all.open(segment);
+        for (SearchedSegment whole : segments) { SearchedSegment segment = whole.at(scope.index(), path); if (segment == null) { continue; } Matcher matcher = all.open(segment);
             for (int base = 0; matcher != null && base < segment.maxDoc(); base = window.end()) {
                 matcher.addTo(window.reset(base, (int) Math.min(segment.maxDoc(), (long) base + Window.MOST_DOCS)));
                 window.retain(segment.leaf().live());

@@ -1,5 +1,7 @@
 package dev.shardlog.index.aggregations;
 
+import org.jspecify.annotations.Nullable;
+import dev.shardlog.index.hits.Sorting;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.index.columns.DocSet;
@@ -26,6 +28,7 @@ final class TopHitsAggregator {
 
     private final Matches root;
     private final Query query;
+private @Nullable Sorting sorting;
     private final Window window = new Window();
 
     /** By the place of the segment: the root's documents there, and their scores. */
@@ -44,7 +47,8 @@ final class TopHitsAggregator {
             score(aggregator);
         }
         aggregator.budget.spend(docs.count() * (1 + asked.page().sort().size()));
-        TopHits top = new TopHits(aggregator.scope.index(), asked.page(), aggregator.budget);
+        if (sorting == null) { sorting = aggregator.translator.sorting(aggregator.scope.sortFilters()); }
+TopHits top = new TopHits(sorting, asked.page(), aggregator.budget);
         float best = 0;
         for (Matches.Part part : docs.parts()) {
             top.enter(part.segment(), null);
@@ -63,7 +67,7 @@ final class TopHitsAggregator {
         List<TopHits.Candidate> chosen = top.inOrder();
         aggregator.budget.spend((long) STEPS_PER_HIT * chosen.size());
         List<SearchHit> hits =
-                new HitFetcher(asked.page(), asked.fetch().between(0, chosen.size()), aggregator.budget).fetch(chosen);
+                new HitFetcher(aggregator.scope.index(), asked.page(), asked.fetch().between(0, chosen.size()), aggregator.budget).fetch(chosen);
         return new BucketHits(
                 aggregator.scope.index(), docs.count(), best, aggregator.detailer.add(asked.details(), chosen, hits));
     }

@@ -1,5 +1,6 @@
 package dev.shardlog.index.details;
 
+import dev.shardlog.query.queries.Nested;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Budget;
@@ -88,7 +89,8 @@ final class Explainer implements Detail {
             case DisMax any -> any.tieBreaker() == 0 ? "max of:" : "max plus " + any.tieBreaker() + " times others of:";
             case FunctionScore functions ->
                 "function score, boost mode [" + Json.label(functions.boostMode()) + "], of:";
-            case Match match -> match.fields().size() == 1 ? "sum of:" : "blended(" + match.text() + ")";
+            case Nested nested -> "score mode [" + Json.label(nested.scoring()) + "] of the objects that match in [" + nested.path() + "]";
+case Match match -> match.fields().size() == 1 ? "sum of:" : "blended(" + match.text() + ")";
             case ScoredTerm(String path, String term) -> "weight(" + path + ":" + term + ")";
             case Fuzzy fuzzy -> "weight(" + fuzzy.path() + ":" + fuzzy.term() + "~)";
             case MatchPhrase phrase -> "weight(" + phrase.path() + ":\"" + phrase.text() + "\")";

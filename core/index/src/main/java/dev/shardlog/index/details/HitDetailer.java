@@ -1,5 +1,6 @@
 package dev.shardlog.index.details;
 
+import dev.shardlog.query.hits.NestedHits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.values.Json;
@@ -53,8 +54,7 @@ public final class HitDetailer {
             details = prepare(scope.details().get(place));
             prepared.put(place, details);
         }
-        List<ObjectNode> members =
-                Stream.generate(Json::object).limit(hits.size()).toList();
+        List<ObjectNode> members = hits.stream().map(hit -> hit.details() == null ? Json.object() : (ObjectNode) Json.read(hit.details().getBytes(UTF_8))).toList();
         for (Detail detail : details) {
             detail.add(chosen, members);
         }
@@ -81,7 +81,8 @@ public final class HitDetailer {
         if (asked.explain()) {
             details.add(new Explainer(translator, scope.query(), budget));
         }
-        return details;
+        for (NestedHits list : asked.innerHits()) { details.add(new NestedHitFinder(scope.index(), list, translator, budget)); }
+return details;
     }
 
     private Detail nameOf(String name, Probe probe) {

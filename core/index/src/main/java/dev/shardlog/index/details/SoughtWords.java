@@ -1,5 +1,6 @@
 package dev.shardlog.index.details;
 
+import dev.shardlog.query.queries.Nested;
 import dev.shardlog.index.analysis.WordGraph;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.queries.Patterns;
@@ -80,7 +81,8 @@ final class SoughtWords {
                         .flatMap(List::stream)
                         .toList());
             case DisMax any -> addAll(any.queries());
-            case Boost boosted -> add(boosted.query());
+            case Nested nested -> add(nested.query());
+case Boost boosted -> add(boosted.query());
             case ConstantScore constant -> add(constant.query());
             case FunctionScore functions -> add(functions.query());
             case Match match -> addWords(match, false);

@@ -32,7 +32,7 @@ final class CollapsedHits implements HitCollector {
 
     private static final int MOST_REMEMBERED_GROUPS = 1 << 14;
 
-    private final String index;
+    private final Sorting sorting;
     private final List<SortOrder> orders;
     private final Paging page;
     private final SortOrder grouping;
@@ -50,8 +50,8 @@ final class CollapsedHits implements HitCollector {
     private @Nullable SearchedSegment segment;
     private @Nullable ScoreFilter rivals;
 
-    CollapsedHits(String index, Paging page, SortOrder grouping, Budget budget) {
-        this.index = index;
+    CollapsedHits(Sorting sorting, Paging page, SortOrder grouping, Budget budget) {
+        this.sorting = sorting;
         this.orders = TopHits.ordersOf(page);
         this.page = page;
         this.grouping = grouping;
@@ -67,10 +67,10 @@ final class CollapsedHits implements HitCollector {
         leaders.clear();
         levels.clear();
         for (SortOrder order : orders) {
-            levels.add(Level.of(order, index, next, itsMatcher));
+            levels.add(Level.of(order, sorting, next, itsMatcher));
         }
         levels.add(Level.ofTies(next));
-        levels.add(Level.of(grouping, index, next, itsMatcher));
+        levels.add(Level.of(grouping, sorting, next, itsMatcher));
     }
 
     @Override

@@ -10,10 +10,10 @@ import java.util.List;
 
 /** Keeps one thread's first hits. */
 public interface HitCollector {
-    static HitCollector of(String index, Paging page, Budget budget) {
+    static HitCollector of(Sorting sorting, Paging page, Budget budget) {
         return page.collapse() == null
-                ? new TopHits(index, page, budget)
-                : new CollapsedHits(index, page, page.collapse().group(), budget);
+                ? new TopHits(sorting, page, budget)
+                : new CollapsedHits(sorting, page, page.collapse().group(), budget);
     }
 
     void enter(SearchedSegment next, Matcher itsMatcher) throws IOException;

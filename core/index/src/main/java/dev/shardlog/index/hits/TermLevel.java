@@ -51,7 +51,7 @@ final class TermLevel implements Level {
         });
     }
 
-    private long rankOf(int number) throws IOException {
+    long rankOf(int number) throws IOException {
         if (number < builtTerms) {
             return 2L * number + 1;
         }

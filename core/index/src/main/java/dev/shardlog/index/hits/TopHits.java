@@ -58,7 +58,7 @@ public final class TopHits implements HitCollector {
         }
     }
 
-    private final String index;
+    private final Sorting sorting;
     private final List<SortOrder> orders;
     private final List<Key> after;
     private final Paging.@Nullable Resume resume;
@@ -74,8 +74,8 @@ public final class TopHits implements HitCollector {
     private @Nullable Matcher matcher;
     private @Nullable ScoreFilter rivals;
 
-    public TopHits(String index, Paging page, Budget budget) {
-        this.index = index;
+    public TopHits(Sorting sorting, Paging page, Budget budget) {
+        this.sorting = sorting;
         this.orders = ordersOf(page);
         this.after = page.after();
         this.resume = page.resume();
@@ -110,7 +110,7 @@ public final class TopHits implements HitCollector {
     }
 
     private Level open(int depth, SearchedSegment in) throws IOException {
-        return depth == orders.size() ? Level.ofTies(in) : Level.of(orders.get(depth), index, in, matcher);
+        return depth == orders.size() ? Level.ofTies(in) : Level.of(orders.get(depth), sorting, in, matcher);
     }
 
     /** Ranks are turned by this, so that the lower always comes first. */
@@ -253,8 +253,7 @@ public final class TopHits implements HitCollector {
             int doc = ties.docs[i];
             if (hashes[i] > limit
                     || (hashes[i] == limit
-                            && last.precedes(
-                                    index,
+                            && last.precedes(sorting.index(),
                                     requireNonNull(segment).leaf().documents().id(doc)))) {
                 place = DocSet.gallop(all.docs, place, all.size, doc);
                 kept.set(place);
@@ -357,7 +356,9 @@ public final class TopHits implements HitCollector {
                 return order;
             }
         }
-        return TieOrder.compare(idOf(one), idOf(other));
+        // The nested objects of one document go by their place in it.
+int order = TieOrder.compare(idOf(one), idOf(other));
+return order != 0 ? order : Integer.compare(one.doc(), other.doc());
     }
 
     private static String idOf(Candidate hit) {

@@ -1,5 +1,12 @@
 package dev.shardlog.index.queries;
 
+import dev.shardlog.query.queries.Enclosed;
+import dev.shardlog.index.matching.EnclosedClause;
+import java.util.HashMap;
+import java.util.Map;
+import dev.shardlog.query.queries.Nested;
+import dev.shardlog.index.matching.NestedClause;
+import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.columns.Ranges;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Clause;
@@ -92,7 +99,9 @@ public final class Translator {
             case DisMax any -> new DisMaxClause(translate(any.queries(), scored), any.tieBreaker());
             case Exists(String path) -> constant(ExistsTranslator.translate(this, scoped(path)), scored);
             case Fuzzy fuzzy -> FuzzyTranslator.translate(this, fuzzy.path(), fuzzy.term(), fuzzy.fuzziness(), scored);
-            case Ids ids -> constant(TermsTranslator.translate(this, ids), scored);
+            case Ids ids -> constant(new EnclosedClause(index, "", TermsTranslator.translate(this, ids)), scored);
+case Nested nested -> nested(nested, scored ? nested.scoring() : Nested.Scoring.NONE);
+case Enclosed(String path, Query outer) -> new EnclosedClause(index, path, translate(outer, scored));
             case Match match -> MatchTranslator.translate(this, match, false, scored);
             case BoolPrefix(Match match) ->
                 MatchTranslator.translate(this, match, Analyzers.endsInWord(match.analysis(), match.text()), scored);
@@ -116,7 +125,20 @@ public final class Translator {
         };
     }
 
-    /** Another for the same index, for queries that this one has counted against its limits already. */
+    private Clause nested(Nested nested, Nested.Scoring scoring) throws IOException {
+ return new NestedClause(index, nested.path(), translate(nested.query(), scoring != Nested.Scoring.NONE), scoring);
+}
+
+/** What sorts need in this index, given the filters of the nested ones. */
+public Sorting sorting(Map<String, Query> filters) throws IOException {
+ Map<String, Clause> clauses = new HashMap<>();
+ for (Map.Entry<String, Query> filter : filters.entrySet()) {
+  if (!(filter.getValue() instanceof MatchAll)) { clauses.put(filter.getKey(), fresh().translate(filter.getValue(), false)); }
+ }
+ return new Sorting(index, clauses);
+}
+
+/** Another for the same index, for queries that this one has counted against its limits already. */
     public Translator fresh() {
         return new Translator(index, vocabulary, budget, largestSegment);
     }

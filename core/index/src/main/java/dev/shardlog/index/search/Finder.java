@@ -44,19 +44,20 @@ public final class Finder {
     }
 
     public Statistics survey(List<View> partitions, Search search, Budget budget) throws IOException {
-        return TermCounter.of(segmentsOf(partitions, search), search, budget);
+        return TermCounter.of(SearchedSegment.withChildren(segmentsOf(partitions, search)), search, budget);
     }
 
     /** @param statistics null if these partitions are all there are, or the search needs none */
     public IndexerMessages.Parts search(
             List<View> partitions, Search search, @Nullable Statistics statistics, Budget budget) throws IOException {
         List<SearchedSegment> segments = segmentsOf(partitions, search);
-        Scoring scoring = statistics == null
-                ? new Scoring(TermCounter.of(segments, search, budget), null)
-                : new Scoring(statistics, new TermCounter(segments, budget));
+        List<SearchedSegment> counted = SearchedSegment.withChildren(segments);
+Scoring scoring = statistics == null
+                ? new Scoring(TermCounter.of(counted, search, budget), null)
+                : new Scoring(statistics, new TermCounter(counted, budget));
         HitFinder hits = new HitFinder(segments, search, workers, budget);
 
-        int largestSegment = segments.isEmpty() ? 0 : segments.getFirst().maxDoc();
+        int largestSegment = 0; for (SearchedSegment segment : counted) { largestSegment = Math.max(largestSegment, segment.maxDoc()); }
         List<IndexerMessages.Part> parts = new ArrayList<>();
         for (Search.Scope scope : search.scopes()) {
             Translator translator = new Translator(scope.index(), scoring, budget, largestSegment);
@@ -85,7 +86,7 @@ public final class Finder {
                         .toList()));
         List<Words> found = new ArrayList<>();
         for (Lookup lookup : lookups) {
-            found.add(new WordCounter(segments, lookup, budget).run());
+            found.add(new WordCounter(SearchedSegment.withChildren(segments), lookup, budget).run());
         }
         return found;
     }

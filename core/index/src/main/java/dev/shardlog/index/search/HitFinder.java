@@ -1,5 +1,6 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.aggregations.Matches;
 import dev.shardlog.index.details.HitDetailer;
 import dev.shardlog.index.hits.HitFetcher;
@@ -36,15 +37,16 @@ final class HitFinder {
     Found find(Search.Scope scope, Translator translator) throws IOException {
         Clause query = translator.translate(scope.query(), search.page().scored());
         Clause postFilter = scope.postFilter() == null ? null : translator.translate(scope.postFilter(), false);
-        List<Sweep> shares = workers.run(
+        Sorting sorting = translator.sorting(scope.sortFilters());
+List<Sweep> shares = workers.run(
                 segments,
                 likelyWork(query),
-                () -> new Sweep(scope.index(), search, query, postFilter, budget),
+                () -> new Sweep(sorting, search, query, postFilter, budget),
                 (segment, sweep) -> sweep.run(segment));
         Sweep all = shares.getFirst();
         shares.subList(1, shares.size()).forEach(all::absorb);
         List<TopHits.Candidate> chosen = all.hits();
-        List<SearchHit> hits = new HitFetcher(search.page(), search.fetch(), budget).fetch(chosen);
+        List<SearchHit> hits = new HitFetcher(scope.index(), search.page(), search.fetch(), budget).fetch(chosen);
         if (!scope.details().isEmpty()) {
             hits = new HitDetailer(scope, translator, budget).add(0, chosen, hits);
         }

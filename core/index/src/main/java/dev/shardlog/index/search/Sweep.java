@@ -1,5 +1,6 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.aggregations.Matches;
 import dev.shardlog.index.hits.HitCollector;
 import dev.shardlog.index.hits.TopHits;
@@ -39,11 +40,11 @@ final class Sweep {
     private boolean exact = true;
     private float bestScore;
 
-    Sweep(String index, Search search, Clause query, @Nullable Clause postFilter, Budget budget) {
+    Sweep(Sorting sorting, Search search, Clause query, @Nullable Clause postFilter, Budget budget) {
         this.search = search;
         this.query = query;
         this.postFilter = postFilter;
-        this.top = HitCollector.of(index, search.page(), budget);
+        this.top = HitCollector.of(sorting, search.page(), budget);
         this.matches = new Matches(budget::borrow);
         this.scored = search.page().scored();
         this.scoresAll = scored && search.page().trackScores() && !search.page().isBestFirst();

@@ -1,5 +1,6 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.query.hits.NestedHits;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.queries.Translator;
@@ -38,7 +39,8 @@ final class TermCounter implements Vocabulary {
             for (Query filter : scope.unscored().toList()) {
                 translator.translate(filter, false);
             }
-            budget.endIndex();
+            for (NestedHits list : scope.innerHits()) { translator.fresh().translate(list.query(), list.isScored()); }
+budget.endIndex();
         }
         return survey.found;
     }

@@ -1,5 +1,7 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.query.queries.Enclosed;
+import dev.shardlog.query.queries.Nested;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.aggregations.Aggregation;
@@ -149,7 +151,7 @@ final class PlainSearcher {
                         scoped(terms.path()),
                         terms.terms().stream().map(BytesRef::new).toList());
             case TermPrefix prefix -> new PrefixQuery(new Term(scoped(prefix.path()), prefix.prefix()));
-            case BoolPrefix _, FunctionScore _, PatternMatch _, PhrasePrefix _, QueryString _, Slice _ ->
+            case BoolPrefix _, FunctionScore _, PatternMatch _, PhrasePrefix _, QueryString _, Slice _, Nested _, Enclosed _ ->
                 throw new IllegalArgumentException("no search is generated with " + query);
             case TermRange range ->
                 TermRangeQuery.newStringRange(

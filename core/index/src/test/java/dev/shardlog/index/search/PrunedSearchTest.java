@@ -124,9 +124,9 @@ class PrunedSearchTest {
             List<SearchHit> all = find(
                             new Search.Scope("shop", query, null, List.of()), page(List.of(), PRODUCTS, null))
                     .best();
-            HitDetails explained = new HitDetails(List.of(), List.of(), Map.of(), true);
+            HitDetails explained = new HitDetails(List.of(), List.of(), Map.of(), true, List.of());
             List<SearchHit> first = find(
-                            new Search.Scope("shop", query, null, List.of(), List.of(explained)),
+                            new Search.Scope("shop", query, null, List.of(), List.of(explained), Map.of()),
                             page(List.of(), 10, null))
                     .best();
             assertThat(idsOf(first))

@@ -28,7 +28,7 @@ public record Aggregation(
                     GlobalAggregation,
                     HistogramAggregation,
                     MetricAggregation,
-                    RangeAggregation,
+                    NestedAggregation, RangeAggregation,
                     TermsAggregation,
                     TopHitsAggregation {
         /** What {@code typed_keys} puts before its name. */

@@ -1,5 +1,6 @@
 package dev.shardlog.query.aggregations;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.mapping.Mapping;
@@ -30,7 +31,11 @@ public final class AggregationParser {
     private final List<String> columns = new ArrayList<>();
     private final List<JsonNode> hitLists = new ArrayList<>();
     private final long nowMillis;
-    private int aggregations;
+    private final List<String> nestedSorts = new ArrayList<>();
+private int aggregations;
+/** The path of the nested objects that are being aggregated; empty for documents. */
+private String level = "";
+
 
     public AggregationParser(List<Mapping> mappings, long nowMillis) {
         this.mappings = mappings;
@@ -55,7 +60,10 @@ public final class AggregationParser {
         return filters;
     }
 
-    /** The paths that the aggregations so far read. */
+    /** Those of the {@code top_hits} so far. */
+public List<String> nestedSorts() { return nestedSorts; }
+
+/** The paths that the aggregations so far read. */
     public List<String> columns() {
         return columns;
     }
@@ -85,11 +93,16 @@ public final class AggregationParser {
             throw Failure.invalid("the name of an aggregation needs 1 to 255 characters other than '[', ']' and '>'");
         }
         Json.members(name, json);
-        List<Aggregation> children = parseWithin(json, depth);
+        
         Map.Entry<String, JsonNode> only = Json.onlyMember(
                 name, Json.object().setAll((ObjectNode) json).without(KEYS).without("meta"));
         String kind = only.getKey();
         JsonNode body = only.getValue();
+NestedAggregation nested = kind.equals("nested") || kind.equals("reverse_nested") ? NestedAggregation.parse(this, kind, body, level) : null;
+String outer = level;
+level = nested == null ? outer : nested.path();
+List<Aggregation> children = parseWithin(json, depth);
+level = outer;
         Aggregation.Shape shape = switch (kind) {
             case "filter" -> new FilterAggregation(slotFor(body));
             case "filters" -> FiltersAggregation.parse(this, body);
@@ -102,7 +115,8 @@ public final class AggregationParser {
             case "histogram" -> HistogramAggregation.parse(this, body);
             case "min", "max", "avg", "sum" ->
                 MetricAggregation.parse(this, kind, body, Statistic.valueOf(kind.toUpperCase(Locale.ROOT)));
-            case "range" -> RangeAggregation.parse(this, body);
+            case "nested", "reverse_nested" -> requireNonNull(nested);
+case "range" -> RangeAggregation.parse(this, body);
             case "stats" -> MetricAggregation.parse(this, kind, body, null);
             case "terms" -> TermsAggregation.parse(this, body, children);
             case "value_count" -> MetricAggregation.parse(this, kind, body, Statistic.COUNT);

@@ -22,10 +22,9 @@ import tools.jackson.databind.node.ObjectNode;
  */
 @WireName("TopHits")
 public record TopHitsAggregation(Paging page, FetchOptions fetch, int details) implements Aggregation.Shape {
-    private static final int USUAL_SIZE = 3;
-    private static final int MAX_WINDOW = 100;
+    
     private static final String[] KEYS = Stream.of(
-                    List.of("from", "size", "sort", "track_scores"), FetchOptions.KEYS, HitDetails.KEYS)
+                    Paging.KEYS_OF_LIST, FetchOptions.KEYS, HitDetails.KEYS)
             .flatMap(List::stream)
             .toArray(String[]::new);
 
@@ -33,12 +32,7 @@ public record TopHitsAggregation(Paging page, FetchOptions fetch, int details) i
 
     static TopHitsAggregation parse(AggregationParser parser, JsonNode body) {
         Json.allow("top_hits", body, KEYS);
-        Paging page = Paging.parse(
-                parser.mappings(), Json.object().put("size", USUAL_SIZE).setAll((ObjectNode) body));
-        if (page.top() == 0 || page.top() > MAX_WINDOW) {
-            throw Failure.invalid(
-                    "[top_hits] needs a [size] of at least 1, and at most " + MAX_WINDOW + " with its [from]");
-        }
+        Paging page = Paging.parseList("top_hits", parser.mappings(), body); if (page.top() == 0) { throw Failure.invalid("[top_hits] needs a [size] of at least 1"); } page.nestedSorts().forEach(parser.nestedSorts()::add);
         page.columns().forEach(parser.columns()::add);
         parser.hitLists().add(body);
         return new TopHitsAggregation(

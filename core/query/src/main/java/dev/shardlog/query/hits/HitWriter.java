@@ -1,5 +1,6 @@
 package dev.shardlog.query.hits;
 
+import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.values.Json;
@@ -22,11 +23,14 @@ public final class HitWriter {
     /** A hit's nodes, and their text. */
     private static final int HIT_BYTES = 768;
 
-    private final SearchMemory.Reservation memory;
+    private final LongConsumer memory;
     private final List<byte[]> sources = new ArrayList<>();
     private int sourceBytes;
 
-    public HitWriter(SearchMemory.Reservation memory) {
+    public HitWriter(SearchMemory.Reservation memory) { this(memory::add); }
+
+/** @param memory is told of the bytes that it takes */
+public HitWriter(LongConsumer memory) {
         this.memory = memory;
     }
 
@@ -54,7 +58,7 @@ public final class HitWriter {
         }
         if (hit.details() != null) {
             byte[] details = hit.details().getBytes(UTF_8);
-            memory.add(SearchMemory.parsedBytes(details));
+            memory.accept(SearchMemory.parsedBytes(details));
             json.setAll((ObjectNode) Json.read(details));
         }
         if (page.collapse() != null) {
@@ -63,7 +67,7 @@ public final class HitWriter {
     }
 
     private void count(SearchHit hit) {
-        memory.add(HIT_BYTES
+        memory.accept(HIT_BYTES
                 + hit.document().source().length
                 + hit.sort().stream().mapToLong(key -> 64 + 2 * key.termBytes()).sum());
     }

@@ -1,5 +1,6 @@
 package dev.shardlog.query.model;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.mapping.Field;
@@ -22,10 +23,12 @@ import tools.jackson.databind.node.JsonNodeFactory;
  * @param greatest whether a document with several values is placed by its greatest
  * @param missing the number of a document that has none; for terms, only its sign counts
  */
-public record SortOrder(By by, SearchColumn column, boolean descending, boolean greatest, long missing) {
+public record SortOrder(By by, SearchColumn column, boolean descending, boolean greatest, long missing, @Nullable NestedSort nested) {
     private static final int MAX_LEVELS = 16;
 
-    public enum By {
+    public SortOrder(By by, SearchColumn column, boolean descending, boolean greatest, long missing) { this(by, column, descending, greatest, missing, null); }
+
+public enum By {
         SCORE,
         ID,
         DOC,
@@ -75,7 +78,7 @@ public record SortOrder(By by, SearchColumn column, boolean descending, boolean 
             }
             return new SortOrder(By.DOC, new SearchColumn(path, FieldType.LONG), descending, false, 0);
         }
-        Json.allow("sort", options, "order", "mode", "missing", "unmapped_type");
+        Json.allow("sort", options, "order", "mode", "missing", "unmapped_type", "nested", "nested_path", "nested_filter");
         SearchColumn column = SearchColumn.find(mappings, path);
         FieldType unmapped = Json.choice(options, "unmapped_type", FieldType.OBJECT);
         if (column.type() == null) {
@@ -84,9 +87,10 @@ public record SortOrder(By by, SearchColumn column, boolean descending, boolean 
             }
             column = new SearchColumn(path, Field.of(unmapped).docValues() ? unmapped : FieldType.KEYWORD);
         }
-        boolean greatest = Json.choice(options, "mode", descending ? Mode.MAX : Mode.MIN) == Mode.MAX;
+        NestedSort nested = NestedSort.parse(mappings, column, options, descending);
+boolean greatest = nested != null ? nested.mode() == NestedSort.Mode.MAX : Json.choice(options, "mode", descending ? Mode.MAX : Mode.MIN) == Mode.MAX;
         String missing = options.has("missing") ? Json.scalar("missing", options.get("missing")) : "_last";
-        return new SortOrder(By.COLUMN, column, descending, greatest, missingOf(column, missing, descending));
+        return new SortOrder(By.COLUMN, column, descending, greatest, missingOf(column, missing, descending), nested);
     }
 
     private static long missingOf(SearchColumn column, String missing, boolean descending) {

@@ -1,5 +1,7 @@
 package dev.shardlog.query.plan;
 
+import java.util.Map;
+import dev.shardlog.query.hits.NestedHits;
 import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.TopHitsAggregation;
 import dev.shardlog.query.hits.FetchOptions;
@@ -27,19 +29,22 @@ public record Search(
      * @param postFilter narrows the hits, but not the aggregations
      * @param filters the queries of aggregations, by slot
      * @param details for the search's hits, and then for those of each {@code top_hits}; empty if none has any
+* @param sortFilters see {@link dev.shardlog.query.model.NestedSort#filtersOf}
      */
     public record Scope(
-            String index, Query query, @Nullable Query postFilter, List<Query> filters, List<HitDetails> details) {
+            String index, Query query, @Nullable Query postFilter, List<Query> filters, List<HitDetails> details, Map<String, Query> sortFilters) {
         public Scope(String index, Query query, @Nullable Query postFilter, List<Query> filters) {
-            this(index, query, postFilter, filters, List.of());
-        }
+            this(index, query, postFilter, filters, List.of(), Map.of()); }
 
         public Scope withQuery(Query other) {
-            return new Scope(index, other, postFilter, filters, details);
-        }
+            return new Scope(index, other, postFilter, filters, details, sortFilters); }
+
+/** All its {@code inner_hits}, at any depth. */
+public List<NestedHits> innerHits() { return details.isEmpty() ? List.of() : details.getFirst().innerHits().stream().flatMap(NestedHits::withInner).toList(); }
         /** The queries that never give scores. */
         public Stream<Query> unscored() {
-            return Stream.concat(Stream.ofNullable(postFilter), filters.stream());
+            Stream<Query> usual = Stream.concat(Stream.ofNullable(postFilter), filters.stream());
+return sortFilters.isEmpty() ? usual : Stream.concat(usual, sortFilters.values().stream());
         }
     }
 
@@ -61,7 +66,7 @@ public record Search(
     public boolean needsStatistics() {
         return scopes.stream()
                 .anyMatch(scope -> scope.query().needsStatistics(isScored())
-                        || scope.unscored().anyMatch(query -> query.needsStatistics(false)));
+                        || scope.unscored().anyMatch(query -> query.needsStatistics(false)) || scope.innerHits().stream().anyMatch(list -> list.query().needsStatistics(list.isScored())));
     }
 
     public Search withTop(int hits, int sourcesFrom, int sourcesBelow) {

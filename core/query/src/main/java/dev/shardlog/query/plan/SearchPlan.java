@@ -1,5 +1,7 @@
 package dev.shardlog.query.plan;
 
+import dev.shardlog.query.model.NestedSort;
+import dev.shardlog.query.hits.Paging;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
@@ -41,6 +43,7 @@ public record SearchPlan(long[] versions, byte[] queries, List<String> columns, 
     private static final String MIN_SCORE = "min_score";
     private static final String FILTERS = "filters";
     private static final String HIT_LISTS = "hit_lists";
+private static final String NESTED_SORTS = "nested_sorts";
 
     /** The members of a request that each index reads in its own way. */
     public static final List<String> KEYS = Stream.concat(
@@ -48,13 +51,14 @@ public record SearchPlan(long[] versions, byte[] queries, List<String> columns, 
             .toList();
 
     /** @param aggregations has read those of the request */
-    public static ObjectNode queriesOf(JsonNode request, AggregationParser aggregations) {
+    public static ObjectNode queriesOf(JsonNode request, Paging page, AggregationParser aggregations) {
         ObjectNode queries = Json.object();
         queries.putArray(FILTERS).addAll(aggregations.filters());
         aggregations
                 .hitLists()
                 .forEach(list -> queries.withArrayProperty(HIT_LISTS).add(list));
-        for (String name : KEYS) {
+        Stream.concat(page.nestedSorts(), aggregations.nestedSorts().stream()).forEach(sort -> queries.withArrayProperty(NESTED_SORTS).add(sort));
+for (String name : KEYS) {
             if (request.has(name)) {
                 queries.set(name, request.get(name));
             }
@@ -73,9 +77,8 @@ public record SearchPlan(long[] versions, byte[] queries, List<String> columns, 
                 index,
                 queries.has(SLICE) ? Slice.narrow(query, queries.get(SLICE)) : query,
                 postFilter,
-                queries.get(FILTERS).valueStream().map(parser::parse).toList(),
-                details);
-    }
+                queries.get(FILTERS).valueStream().map(filter -> parser.within(new QueryParser.Level(""), () -> parser.parse(filter))).toList(),
+                details, NestedSort.filtersOf(parser, Json.scalars(NESTED_SORTS, queries.path(NESTED_SORTS)))); }
 
     /** The search as this state's mappings would have made it. */
     public Search update(Search search, Mappings mappings, ClusterState state, QueryString.Syntax syntax) {

@@ -26,7 +26,7 @@ public record Bool(List<Query> must, List<Query> filter, List<Query> should, Lis
                 parser.parseAll(body.path("must")),
                 parser.parseAll(body.path("filter")),
                 should,
-                parser.parseAll(body.path("must_not")),
+                parser.within(parser.level().withoutInnerHits(), () -> parser.parseAll(body.path("must_not"))),
                 MinimumMatch.parse(body).of(should.size()));
     }
 

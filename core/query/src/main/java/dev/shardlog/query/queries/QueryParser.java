@@ -1,5 +1,8 @@
 package dev.shardlog.query.queries;
 
+import java.util.ArrayList;
+import dev.shardlog.query.hits.NestedHits;
+import java.util.function.Supplier;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
@@ -29,10 +32,25 @@ public final class QueryParser {
         Query parse(FieldQueries fields, String path, JsonNode options);
     }
 
-    private final FieldQueries fields;
+    /** What has been read within one {@code nested} query, or outside all. */
+public record Level(String path, Map<String, Query> named, List<NestedHits> innerHits) {
+ public Level(String path) { this(path, new LinkedHashMap<>(), new ArrayList<>()); }
+
+ /** As in OpenSearch, what a query excludes lists nothing. */
+Level withoutInnerHits() { return new Level(path, named, new ArrayList<>()); }
+
+void add(NestedHits list) {
+  if (innerHits.stream().anyMatch(other -> other.name().equals(list.name()))) {
+   throw Failure.invalid("two [inner_hits] have the name [" + list.name() + "]");
+  }
+  innerHits.add(list);
+ }
+}
+
+private final FieldQueries fields;
 
     private final QueryString.@Nullable Syntax syntax;
-    private final Map<String, Query> named = new LinkedHashMap<>();
+    private Level level = new Level("");
 
     private int wrappedChars;
     private int depth;
@@ -69,8 +87,16 @@ public final class QueryParser {
 
     /** The queries so far that have a {@code _name}. */
     public Map<String, Query> named() {
-        return named;
-    }
+        return level.named(); }
+
+public Level level() { return level; }
+
+/** Reads queries for nested objects. */
+public <T> T within(Level inner, Supplier<T> reader) {
+ Level outer = level;
+ level = inner;
+ try { return reader.get(); } finally { level = outer; }
+}
 
     /** Whether it has given a {@link QueryString}. */
     public boolean hasLeftUnread() {
@@ -109,7 +135,7 @@ public final class QueryParser {
             return reader.apply(options);
         }
         Query query = reader.apply(Json.object().setAll((ObjectNode) options).without("_name"));
-        named.put(Json.scalar("_name", options.get("_name")), query);
+        named().put(Json.scalar("_name", options.get("_name")), query);
         return query;
     }
 
@@ -134,7 +160,8 @@ public final class QueryParser {
             case "match_none" -> Boost.around(MatchNone.parse(body), body);
             case "match_phrase" -> onField(kind, body, "query", MatchPhrase::parse);
             case "multi_match" -> Boost.around(new MultiMatchParser(fields).parse(body), body);
-            case "prefix" -> onField(kind, body, "value", TermPrefix::parse);
+            case "nested" -> Boost.around(Nested.parse(this, body), body);
+case "prefix" -> onField(kind, body, "value", TermPrefix::parse);
             case "range" -> onField(kind, body, "value", RangeParser::parse);
             case "term" -> onField(kind, body, "value", ScoredTerm::parse);
             case "terms" -> Boost.around(Terms.parse(fields, body), body);

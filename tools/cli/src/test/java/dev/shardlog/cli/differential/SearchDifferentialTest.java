@@ -126,7 +126,7 @@ class SearchDifferentialTest {
 
     /** Each file has requests to an index of its name. */
     @ParameterizedTest
-    @ValueSource(strings = {"edges", "spellings", "defaults", "queries", "facets", "hits"})
+    @ValueSource(strings = {"edges", "spellings", "defaults", "queries", "facets", "hits", "nested"})
     void theEdgesOfTheApiAgree(String name, Servers servers) throws IOException {
         Catalog catalog = Catalog.generate(new Random(1), 200);
         servers.load(name, name.equals("hits") ? catalog.withLines(new Random(1)) : catalog);
