@@ -17,10 +17,10 @@ public enum Op {
     DROP(5),
     /** Binds an idempotency key to one request. It changes no document. */
     CLAIM(6),
-/** A {@link #SET} of one nested object, which it names by a key. See {@link Write#setNested}. */
-SET_NESTED(7),
-/** Likewise an {@link #ADD}. */
-ADD_NESTED(8);
+    /** A {@link #SET} of one nested object, which it names by a key. See {@link Write#setNested}. */
+    SET_NESTED(7),
+    /** Likewise an {@link #ADD}. */
+    ADD_NESTED(8);
 
     private static final List<Op> ALL = List.of(values());
 
@@ -35,11 +35,15 @@ ADD_NESTED(8);
         return this != DROP && this != CLAIM;
     }
 
-    public boolean adds() { return this == ADD || this == ADD_NESTED; }
+    public boolean adds() {
+        return this == ADD || this == ADD_NESTED;
+    }
 
-public boolean isNested() { return this == SET_NESTED || this == ADD_NESTED; }
+    public boolean isNested() {
+        return this == SET_NESTED || this == ADD_NESTED;
+    }
 
-/** The name that the HTTP API uses. */
+    /** The name that the HTTP API uses. */
     public String label() {
         return name().toLowerCase(Locale.ROOT);
     }

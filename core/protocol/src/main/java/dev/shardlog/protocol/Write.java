@@ -1,10 +1,10 @@
 package dev.shardlog.protocol;
 
-import tools.jackson.core.io.JsonStringEncoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.runtime.Bytes;
 import java.util.Arrays;
+import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * One command on one document.
@@ -33,26 +33,26 @@ public record Write(Op op, String index, String id, byte[] doc, byte[] condition
     }
 
     /**
- * Sets values in one object of a {@code nested} field, such as a product's variant.
- *
- * @param key a JSON object such as <code>{"sku": "A-1"}</code>. The first object at the path that has these values is changed
- */
-public static Write setNested(String index, String id, String path, String key, String json) {
- return of(Op.SET_NESTED, index, id, nested(path, key, json));
-}
+     * Sets values in one object of a {@code nested} field, such as a product's variant.
+     *
+     * @param key a JSON object such as <code>{"sku": "A-1"}</code>. The first object at the path that has these values is changed
+     */
+    public static Write setNested(String index, String id, String path, String key, String json) {
+        return of(Op.SET_NESTED, index, id, nested(path, key, json));
+    }
 
-/** Like {@link #setNested}, but adds to numbers. */
-public static Write addNested(String index, String id, String path, String key, String json) {
- return of(Op.ADD_NESTED, index, id, nested(path, key, json));
-}
+    /** Like {@link #setNested}, but adds to numbers. */
+    public static Write addNested(String index, String id, String path, String key, String json) {
+        return of(Op.ADD_NESTED, index, id, nested(path, key, json));
+    }
 
-private static byte[] nested(String path, String key, String values) {
- StringBuilder doc = new StringBuilder("{\"path\":\"");
- JsonStringEncoder.getInstance().quoteAsString(path, doc);
- return (doc + "\",\"key\":" + key + ",\"values\":" + values + "}").getBytes(UTF_8);
-}
+    private static byte[] nested(String path, String key, String values) {
+        StringBuilder doc = new StringBuilder("{\"path\":\"");
+        JsonStringEncoder.getInstance().quoteAsString(path, doc);
+        return (doc + "\",\"key\":" + key + ",\"values\":" + values + "}").getBytes(UTF_8);
+    }
 
-public static Write delete(String index, String id) {
+    public static Write delete(String index, String id) {
         return of(Op.DELETE, index, id, NONE);
     }
 

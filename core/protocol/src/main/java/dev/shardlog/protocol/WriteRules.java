@@ -1,12 +1,12 @@
 package dev.shardlog.protocol;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.runtime.Codecs;
 import dev.shardlog.runtime.Failure;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -23,7 +23,7 @@ public final class WriteRules {
 
     private static final int MOST_KEY_VALUES = 16;
 
-private WriteRules() {}
+    private WriteRules() {}
 
     /** For a parser that has read this many writes of a request, and finds another. */
     public static void checkRoomForMore(int writes, int limit) {
@@ -116,7 +116,11 @@ private WriteRules() {}
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw invalid(write, "doc must be a JSON object");
             }
-            if (write.op().isNested()) { checkNested(write, parser); } else { checkValues(write, parser); }
+            if (write.op().isNested()) {
+                checkNested(write, parser);
+            } else {
+                checkValues(write, parser);
+            }
             if (parser.nextToken() != null) {
                 throw invalid(write, "text follows the end of doc");
             }
@@ -128,32 +132,49 @@ private WriteRules() {}
     }
 
     private static void checkValues(Write write, JsonParser parser) {
- if (!write.op().adds()) { parser.skipChildren(); return; }
- while (parser.nextToken() == JsonToken.PROPERTY_NAME) { if (!parser.nextToken().isNumeric()) { throw invalid(write, "add needs a number for '" + parser.currentName() + "'"); } }
-}
+        if (!write.op().adds()) {
+            parser.skipChildren();
+            return;
+        }
+        while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+            if (!parser.nextToken().isNumeric()) {
+                throw invalid(write, "add needs a number for '" + parser.currentName() + "'");
+            }
+        }
+    }
 
-private static void checkNested(Write write, JsonParser parser) {
- Set<String> lacking = new HashSet<>(List.of("path", "key", "values"));
- boolean fits = true;
- while (fits && parser.nextToken() == JsonToken.PROPERTY_NAME) {
-  String name = parser.currentName();
-  fits = lacking.remove(name) && parser.nextToken() == (name.equals("path") ? JsonToken.VALUE_STRING : JsonToken.START_OBJECT);
-  if (fits && name.equals("values")) { checkValues(write, parser); } else if (fits && name.equals("key")) { fits = isKey(parser); }
- }
- if (!fits || !lacking.isEmpty()) {
-  throw invalid(write, write.op().label() + " needs a doc with just a [path], a [key] of 1 to " + MOST_KEY_VALUES + " strings, numbers or booleans by their names, and an object of [values]");
- }
-}
+    private static void checkNested(Write write, JsonParser parser) {
+        Set<String> lacking = new HashSet<>(List.of("path", "key", "values"));
+        boolean fits = true;
+        while (fits && parser.nextToken() == JsonToken.PROPERTY_NAME) {
+            String name = parser.currentName();
+            fits = lacking.remove(name)
+                    && parser.nextToken() == (name.equals("path") ? JsonToken.VALUE_STRING : JsonToken.START_OBJECT);
+            if (fits && name.equals("values")) {
+                checkValues(write, parser);
+            } else if (fits && name.equals("key")) {
+                fits = isKey(parser);
+            }
+        }
+        if (!fits || !lacking.isEmpty()) {
+            throw invalid(
+                    write,
+                    write.op().label() + " needs a doc with just a [path], a [key] of 1 to " + MOST_KEY_VALUES
+                            + " strings, numbers or booleans by their names, and an object of [values]");
+        }
+    }
 
-private static boolean isKey(JsonParser parser) {
- int values = 0;
- for (; parser.nextToken() == JsonToken.PROPERTY_NAME; values++) {
-  if (!parser.nextToken().isScalarValue() || parser.hasToken(JsonToken.VALUE_NULL)) { return false; }
- }
- return values > 0 && values <= MOST_KEY_VALUES;
-}
+    private static boolean isKey(JsonParser parser) {
+        int values = 0;
+        for (; parser.nextToken() == JsonToken.PROPERTY_NAME; values++) {
+            if (!parser.nextToken().isScalarValue() || parser.hasToken(JsonToken.VALUE_NULL)) {
+                return false;
+            }
+        }
+        return values > 0 && values <= MOST_KEY_VALUES;
+    }
 
-private static Failure invalid(Write write, String cause) {
+    private static Failure invalid(Write write, String cause) {
         return Failure.invalid("document '" + write.id() + "': " + cause);
     }
 

@@ -1,21 +1,23 @@
 package dev.shardlog.indexer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shardlog.index.columns.ChildSpace;
-import java.time.Duration;
 import dev.shardlog.indexer.resources.IndexerTuning;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.NestedCatalog;
 import dev.shardlog.testkit.NestedSearches;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.shardlog.protocol.Write;
-import static org.assertj.core.api.Assertions.assertThat;
+import tools.jackson.databind.JsonNode;
+
 /** The answers themselves are compared with OpenSearch's elsewhere. Here no layout and no history may change them. */
 @Tag("slow")
 class NestedTest {
@@ -31,7 +33,10 @@ class NestedTest {
         rig.appendAll(catalog.load());
         for (int round = 0; round < 24; round++) {
             rig.appendAll(Stream.generate(catalog::change).limit(60).toList());
-            rig.appendAll(List.of(other.change(), other.change(), Write.upsert("flat", "" + round, "{\"variants\":[{\"price\":1}]}")));
+            rig.appendAll(List.of(
+                    other.change(),
+                    other.change(),
+                    Write.upsert("flat", "" + round, "{\"variants\":[{\"price\":1}]}")));
             rig.refresh("shop");
             if (round == 8) {
                 rig.awaitCleanup();
@@ -43,9 +48,13 @@ class NestedTest {
                 rig.awaitReady();
             }
         }
-        catalog.products().forEach((id, product) -> assertThat(rig.document("shop", id).source()).asString(UTF_8).isEqualTo(product.toString()));
+        catalog.products()
+                .forEach((id, product) -> assertThat(rig.document("shop", id).source())
+                        .asString(UTF_8)
+                        .isEqualTo(product.toString()));
         for (int shard = 0; shard < 8; shard++) {
-            assertThat(rig.await(rig.client.digest(shard)).get("agree").booleanValue()).isTrue();
+            assertThat(rig.await(rig.client.digest(shard)).get("agree").booleanValue())
+                    .isTrue();
         }
         assertSameAnswers(rig, loaded(catalog, 1, 64 << 20), random, 150);
     }
@@ -88,6 +97,15 @@ class NestedTest {
 
     @Test
     void someOfTheCatalogsPathsShareASpace() {
-        assertThat(Stream.of("variants", "variants.offers", "string-facet", "options", "social.reviews", "social.reviews.votes").map(ChildSpace::numberOf).distinct()).hasSizeBetween(2, 5);
+        assertThat(Stream.of(
+                                "variants",
+                                "variants.offers",
+                                "string-facet",
+                                "options",
+                                "social.reviews",
+                                "social.reviews.votes")
+                        .map(ChildSpace::numberOf)
+                        .distinct())
+                .hasSizeBetween(2, 5);
     }
 }

@@ -1,19 +1,20 @@
 package dev.shardlog.testkit;
 
+import dev.shardlog.protocol.Write;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.util.TreeMap;
-import dev.shardlog.protocol.Write;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
 /** Products with nested objects of the kinds that shop platforms have, and random writes that change them. */
 public final class NestedCatalog {
     public static final String PROPERTIES = """
@@ -50,7 +51,9 @@ public final class NestedCatalog {
     }
 
     /** As the writes so far leave them. */
-    public Map<String, ObjectNode> products() { return products; }
+    public Map<String, ObjectNode> products() {
+        return products;
+    }
 
     /** Makes every product anew. */
     public List<Write> load() {
@@ -58,9 +61,13 @@ public final class NestedCatalog {
         return upserts();
     }
 
-    public List<Write> upserts() { return products.keySet().stream().map(this::upsert).toList(); }
+    public List<Write> upserts() {
+        return products.keySet().stream().map(this::upsert).toList();
+    }
 
-    private Write upsert(String id) { return Write.upsert(index, id, String.valueOf(products.get(id))); }
+    private Write upsert(String id) {
+        return Write.upsert(index, id, String.valueOf(products.get(id)));
+    }
 
     /** Most change one nested object in place. */
     public Write change() {
@@ -89,16 +96,47 @@ public final class NestedCatalog {
             case 4 -> set(id, product, "string-facet", some(3, this::facet));
             case 5 -> set(id, product, "rank", JSON.valueToTree(random.nextInt(100)));
             case 6 -> setIn(id, "variants", List.of(variant), "sku", object().put("name", text()));
-            case 7 -> setIn(id, "variants", List.of(variant), "sku", object().set("tags", some(2, () -> JSON.valueToTree(oneOf(WORDS)))));
+            case 7 ->
+                setIn(
+                        id,
+                        "variants",
+                        List.of(variant),
+                        "sku",
+                        object().set("tags", some(2, () -> JSON.valueToTree(oneOf(WORDS)))));
             case 8 -> setIn(id, "variants", List.of(variant), "sku", object().set("offers", some(2, this::offer)));
             case 9 -> setIn(id, "variants", List.of(variant), "sku", object().putNull("price"));
-            case 10, 11 -> setIn(id, "variants", List.of(variant), "sku", object().put("color", oneOf(COLORS) + (kind == 10 ? "" : random.nextInt(3))).put("sale", random.nextBoolean()));
-            case 12, 13 -> setIn(id, "variants.offers", objects(variant.path("offers")), "code", object().put("cost", random.nextInt(50)));
-            case 14 -> setIn(id, "options", objects(product.path("options")), "id", object().put("weight", random.nextInt(10)));
-            case 15 -> setIn(id, "social.reviews.votes", objects(product.at("/social/reviews/0/votes")), "by", object().put("up", random.nextInt(10)));
+            case 10, 11 ->
+                setIn(
+                        id,
+                        "variants",
+                        List.of(variant),
+                        "sku",
+                        object().put("color", oneOf(COLORS) + (kind == 10 ? "" : random.nextInt(3)))
+                                .put("sale", random.nextBoolean()));
+            case 12, 13 ->
+                setIn(
+                        id,
+                        "variants.offers",
+                        objects(variant.path("offers")),
+                        "code",
+                        object().put("cost", random.nextInt(50)));
+            case 14 ->
+                setIn(
+                        id,
+                        "options",
+                        objects(product.path("options")),
+                        "id",
+                        object().put("weight", random.nextInt(10)));
+            case 15 ->
+                setIn(
+                        id,
+                        "social.reviews.votes",
+                        objects(product.at("/social/reviews/0/votes")),
+                        "by",
+                        object().put("up", random.nextInt(10)));
             case 16, 17 -> {
                 variant.put("stock", variant.path("stock").asInt(0) - 1);
-                yield Write.addNested(index, id, "variants", keyOf(variant, "sku"), "{\"stock\": -1}");
+                yield Write.addNested(index, id, "variants", keyOf(variant, "sku"), "{\"stock\":-1}");
             }
             default -> setIn(id, "variants", List.of(variant), "sku", object().put("price", price()));
         };
@@ -116,29 +154,56 @@ public final class NestedCatalog {
         return Write.setNested(index, id, path, keyOf(oneOf(among).setAll(values), key), values.toString());
     }
 
-    private static String keyOf(ObjectNode child, String name) { return object().set(name, child.get(name)).toString(); }
+    private static String keyOf(ObjectNode child, String name) {
+        return object().set(name, child.get(name)).toString();
+    }
 
     private static List<ObjectNode> objects(JsonNode value) {
-        return (value.isObject() ? Stream.of(value) : value.valueStream()).map(ObjectNode.class::cast).collect(Collectors.toCollection(ArrayList::new));
+        return (value.isObject() ? Stream.of(value) : value.valueStream())
+                .map(ObjectNode.class::cast)
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     private ObjectNode product() {
         ObjectNode product = object().put("title", text()).put("brand", "b" + random.nextInt(6));
         if (random.nextInt(10) > 0) {
-            product.set("variants", random.nextInt(10) == 0 ? variant() : some(random.nextInt(30) == 0 ? 70 : 6, this::variant));
+            product.set(
+                    "variants",
+                    random.nextInt(10) == 0 ? variant() : some(random.nextInt(30) == 0 ? 70 : 6, this::variant));
         }
         product.put("rank", random.nextInt(100)).set("string-facet", some(3, this::facet));
-        product.set("options", some(2, () -> object().put("id", "o" + keys++).put("weight", random.nextInt(10)).put("label", text())));
-        product.putObject("social").set("reviews", some(2, () -> object().put("stars", random.nextInt(5))
-                .set("votes", some(2, () -> object().put("by", "u" + keys++).put("up", random.nextInt(10))))));
+        product.set(
+                "options",
+                some(
+                        2,
+                        () -> object().put("id", "o" + keys++)
+                                .put("weight", random.nextInt(10))
+                                .put("label", text())));
+        product.putObject("social")
+                .set(
+                        "reviews",
+                        some(
+                                2,
+                                () -> object().put("stars", random.nextInt(5))
+                                        .set(
+                                                "votes",
+                                                some(
+                                                        2,
+                                                        () -> object().put("by", "u" + keys++)
+                                                                .put("up", random.nextInt(10))))));
         return product;
     }
 
     private ObjectNode variant() {
-        ObjectNode variant = object().put("name", text()).put("color", oneOf(COLORS)).put("price", price())
-                .put("stock", random.nextInt(5)).put("sale", random.nextBoolean());
+        ObjectNode variant = object().put("name", text())
+                .put("color", oneOf(COLORS))
+                .put("price", price())
+                .put("stock", random.nextInt(5))
+                .put("sale", random.nextBoolean());
         variant.set("tags", some(2, () -> JSON.valueToTree(oneOf(WORDS)))).set("offers", some(2, this::offer));
-        variant.remove(variant.propertyNames().stream().filter(name -> random.nextInt(8) == 0).toList());
+        variant.remove(variant.propertyNames().stream()
+                .filter(name -> random.nextInt(8) == 0)
+                .toList());
         return variant.put("sku", "s" + keys++);
     }
 
@@ -148,19 +213,30 @@ public final class NestedCatalog {
     }
 
     private ObjectNode facet() {
-        return random.nextInt(12) == 0 ? object() : object().put("facet-name", "f" + random.nextInt(3)).put("facet-value", oneOf(COLORS));
+        return random.nextInt(12) == 0
+                ? object()
+                : object().put("facet-name", "f" + random.nextInt(3)).put("facet-value", oneOf(COLORS));
     }
 
     /** Sums of these are exact in any order. */
-    private double price() { return random.nextInt(400) / 4.0; }
-
-    private String text() { return Stream.generate(() -> oneOf(WORDS)).limit(random.nextInt(1, 5)).collect(Collectors.joining(" ")); }
-
-    private JsonNode some(int most, Supplier<JsonNode> each) {
-        return JSON.createArrayNode().addAll(Stream.generate(each).limit(random.nextInt(most + 1)).toList());
+    private double price() {
+        return random.nextInt(400) / 4.0;
     }
 
-    private <T> T oneOf(List<T> choices) { return choices.get(random.nextInt(choices.size())); }
+    private String text() {
+        return Stream.generate(() -> oneOf(WORDS)).limit(random.nextInt(1, 5)).collect(Collectors.joining(" "));
+    }
 
-    private static ObjectNode object() { return JSON.createObjectNode(); }
+    private JsonNode some(int most, Supplier<JsonNode> each) {
+        return JSON.createArrayNode()
+                .addAll(Stream.generate(each).limit(random.nextInt(most + 1)).toList());
+    }
+
+    private <T> T oneOf(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    private static ObjectNode object() {
+        return JSON.createObjectNode();
+    }
 }

@@ -61,7 +61,8 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
                 parsing("settings_exception", () -> IndexSettings.changed(before.settings(), settings)),
                 before.options(),
                 before.root().late(),
-                before.copies(), before.nests());
+                before.copies(),
+                before.nests());
     }
 
     /** Reads the body of {@code PUT /INDEX/_mapping}. */
@@ -124,7 +125,10 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
                 before.root().isClosed()
                         ? before.root().late()
                         : late && FieldJson.dynamicOf(options) == FieldOptions.Dynamic.FALSE,
-                before.copies() || json.findValue("copy_to") != null, before.nests() || json.findValues("type").stream().anyMatch(type -> type.asString("").equals(FieldJson.NESTED)));
+                before.copies() || json.findValue("copy_to") != null,
+                before.nests()
+                        || json.findValues("type").stream()
+                                .anyMatch(type -> type.asString("").equals(FieldJson.NESTED)));
         // What cannot be read back, such as a [_meta] that is too deep, must not be stored.
         var _ = IndexDefinition.decode(after.encode());
         Stream.concat(fields.values().stream(), after.templateFields()).forEach(field -> indexingOf(known, field));
@@ -139,10 +143,14 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
                     "[" + path
                             + "] cannot be added where [dynamic] is false or strict, or [enabled] is false; load a new index and swap an alias");
         }
-        if (old != null && old.type() == field.type() && (old.options().nesting() == null) != (field.options().nesting() == null) && !old.satisfies(field)) {
-throw Failure.invalid("object [" + path + "] cannot be changed to or from [nested]; load a new index and swap an alias");
-}
-if (old != null && !(old.satisfies(field) && indexingOf(known, old).equals(indexingOf(known, field)))) {
+        if (old != null
+                && old.type() == field.type()
+                && (old.options().nesting() == null) != (field.options().nesting() == null)
+                && !old.satisfies(field)) {
+            throw Failure.invalid(
+                    "object [" + path + "] cannot be changed to or from [nested]; load a new index and swap an alias");
+        }
+        if (old != null && !(old.satisfies(field) && indexingOf(known, old).equals(indexingOf(known, field)))) {
             throw Failure.invalid("mapper [" + path + "] cannot be changed"
                     + (old.type() == field.type()
                             ? ", not even by a new multi-field; add a field, or load a new index and swap an alias"

@@ -113,9 +113,11 @@ public record Field(
     }
 
     /** Whether each of its objects is matched by itself. */
-public boolean isNested() { return rare != null && rare.nesting() != null && !rare.disabled(); }
+    public boolean isNested() {
+        return rare != null && rare.nesting() != null && !rare.disabled();
+    }
 
-/** How its dates are spelled. */
+    /** How its dates are spelled. */
     public DateFormat dateFormat() {
         return rare == null || rare.format() == null
                 ? DateFormat.USUAL

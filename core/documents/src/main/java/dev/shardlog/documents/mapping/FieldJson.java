@@ -23,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class FieldJson {
     static final String NESTED = "nested";
 
-private static final String SCALED = "scaled_float";
+    private static final String SCALED = "scaled_float";
     private static final int MAX_MULTI_FIELDS = 8;
     private static final int MAX_COPIES = 8;
     private static final int MAX_SHOWN_CHARS = 1024;
@@ -36,7 +36,9 @@ private static final String SCALED = "scaled_float";
     static Field parse(String path, JsonNode json) {
         String label = requireNonNullElse(text(json, "type"), "object");
         FieldType type = Arrays.stream(FieldType.values())
-                .filter(candidate -> candidate.label().equals(label.equals(SCALED) ? "double" : label.equals(NESTED) ? "object" : label))
+                .filter(candidate -> candidate
+                        .label()
+                        .equals(label.equals(SCALED) ? "double" : label.equals(NESTED) ? "object" : label))
                 .findFirst()
                 .orElse(null);
         if (type == null) {
@@ -61,7 +63,7 @@ private static final String SCALED = "scaled_float";
         String names = switch (type) {
             case "object" -> "type properties dynamic enabled";
             case NESTED -> "type properties dynamic enabled include_in_parent include_in_root";
-case "text" ->
+            case "text" ->
                 leaf
                         + "analyzer search_analyzer norms term_vector eager_global_ordinals similarity=BM25 doc_values=false"
                         + " fielddata=false index_options=positions index_phrases=false position_increment_gap=100";
@@ -129,7 +131,10 @@ case "text" ->
                 false,
                 false,
                 shown.isEmpty() ? null : shown.toString(),
-type.equals(NESTED) ? new FieldOptions.Nesting(Json.flag(json, "include_in_parent", false), Json.flag(json, "include_in_root", false)) : null);
+                type.equals(NESTED)
+                        ? new FieldOptions.Nesting(
+                                Json.flag(json, "include_in_parent", false), Json.flag(json, "include_in_root", false))
+                        : null);
     }
 
     static FieldOptions.@Nullable Dynamic dynamicOf(JsonNode object) {
@@ -172,11 +177,15 @@ type.equals(NESTED) ? new FieldOptions.Nesting(Json.flag(json, "include_in_paren
             json.put("enabled", false);
         }
         if (options.nesting() != null) {
-json.put("type", NESTED);
-if (options.nesting().inParent()) { json.put("include_in_parent", true); }
-if (options.nesting().inRoot()) { json.put("include_in_root", true); }
-}
-if (options.withoutNorms()) {
+            json.put("type", NESTED);
+            if (options.nesting().inParent()) {
+                json.put("include_in_parent", true);
+            }
+            if (options.nesting().inRoot()) {
+                json.put("include_in_root", true);
+            }
+        }
+        if (options.withoutNorms()) {
             json.put("norms", false);
         }
         if (options.shown() != null) {

@@ -29,8 +29,9 @@ public record FieldOptions(
         boolean withoutNorms,
         boolean copied,
         boolean late,
-        @Nullable String shown, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Nesting nesting) {
- public static final FieldOptions NONE = ofObject(null, false);
+        @Nullable String shown,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Nesting nesting) {
+    public static final FieldOptions NONE = ofObject(null, false);
 
     /** Their names are stored. */
     public enum Dynamic {
@@ -40,9 +41,9 @@ public record FieldOptions(
     }
 
     /** Whether the values of a nested object also count as those of the one around it, and of the document. */
-public record Nesting(boolean inParent, boolean inRoot) {}
+    public record Nesting(boolean inParent, boolean inRoot) {}
 
-static FieldOptions ofObject(@Nullable Dynamic dynamic, boolean late) {
+    static FieldOptions ofObject(@Nullable Dynamic dynamic, boolean late) {
         return new FieldOptions(null, null, List.of(), 0, null, dynamic, false, false, false, late, null, null);
     }
 
@@ -80,6 +81,8 @@ static FieldOptions ofObject(@Nullable Dynamic dynamic, boolean late) {
                 disabled,
                 withoutNorms,
                 isCopied,
-                isLate, inert, nesting);
+                isLate,
+                inert,
+                nesting);
     }
 }

@@ -25,7 +25,7 @@ public final class IndexDefinition {
     private final ObjectNode settings;
     private final ObjectNode options;
     private final boolean copies;
-private final boolean nests;
+    private final boolean nests;
     private final byte[] stored;
     private final FieldOptions root;
     private final Analyses analyses;
@@ -36,12 +36,13 @@ private final boolean nests;
     /**
      * @param late see {@link FieldOptions#late}
      * @param copies whether any field or template has {@code copy_to}
-* @param nests whether any is {@code nested}
+     * @param nests whether any is {@code nested}
      */
     IndexDefinition(ObjectNode settings, ObjectNode options, boolean late, boolean copies, boolean nests) {
         this.stored = Json.write(Json.object()
                 .put("late", late)
-                .put("copies", copies).put("nests", nests)
+                .put("copies", copies)
+                .put("nests", nests)
                 .set("settings", settings)
                 .set("options", options));
         if (stored.length > MOST_BYTES) {
@@ -50,7 +51,8 @@ private final boolean nests;
         }
         this.settings = settings;
         this.options = options;
-        this.copies = copies; this.nests = nests;
+        this.copies = copies;
+        this.nests = nests;
         this.root = FieldOptions.ofObject(FieldJson.dynamicOf(options), late);
         JsonNode analysis = IndexSettings.nested(settings).at("/index/analysis");
         this.analyses = new Analyses(analysis.isMissingNode() ? Json.object() : analysis);
@@ -65,7 +67,8 @@ private final boolean nests;
                 (ObjectNode) json.get("settings"),
                 (ObjectNode) json.get("options"),
                 json.get("late").booleanValue(),
-                json.get("copies").booleanValue(), json.path("nests").asBoolean(false));
+                json.get("copies").booleanValue(),
+                json.path("nests").asBoolean(false));
     }
 
     IndexDefinition opened() {
@@ -103,9 +106,11 @@ private final boolean nests;
     }
 
     /** False if no field is {@code nested}, nor can become so by a template. */
-public boolean nests() { return nests; }
+    public boolean nests() {
+        return nests;
+    }
 
-Analyses analyses() {
+    Analyses analyses() {
         return analyses;
     }
 

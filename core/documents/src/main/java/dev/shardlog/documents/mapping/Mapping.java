@@ -104,9 +104,12 @@ public record Mapping(String index, long version, Map<String, Field> fields, Ind
         return Names.nameOf(index);
     }
 
-    public boolean isNested(String path) { Field field = fields.get(path); return field != null && field.isNested(); }
+    public boolean isNested(String path) {
+        Field field = fields.get(path);
+        return field != null && field.isNested();
+    }
 
-/** The field that a query means by this path, which may be a multi-field such as {@code title.keyword}. */
+    /** The field that a query means by this path, which may be a multi-field such as {@code title.keyword}. */
     public @Nullable Field searchable(String path) {
         Field field = fields.get(path);
         if (field != null) {

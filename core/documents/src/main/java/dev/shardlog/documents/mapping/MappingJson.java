@@ -91,7 +91,9 @@ public final class MappingJson {
         new TreeMap<>(mapping.fields()).forEach((path, field) -> {
             ObjectNode parent = rendered.getOrDefault(Mapping.parentOf(path), root);
             // An object with members shows them in place of its type.
-            if (!parent.path("type").asString("").equals(FieldJson.NESTED)) { parent.remove("type"); }
+            if (!parent.path("type").asString("").equals(FieldJson.NESTED)) {
+                parent.remove("type");
+            }
             rendered.put(path, FieldJson.render(field, mapping.analyses()));
             parent.withObjectProperty("properties").set(path.substring(path.lastIndexOf('.') + 1), rendered.get(path));
         });

@@ -39,7 +39,7 @@ public final class Cut {
     private String[] paths = new String[4];
     private int spans;
     private int textBytes;
-private byte[] outline = NestedObjects.NO_OUTLINE;
+    private byte[] outline = NestedObjects.NO_OUTLINE;
     private byte[] skeleton = PLACEHOLDER;
 
     private Cut(byte[] source) {
@@ -59,7 +59,7 @@ private byte[] outline = NestedObjects.NO_OUTLINE;
             }
         });
         cut.skeleton = cut.withPlaceholders();
-cut.outline = NestedObjects.outlineOf(mapping, source);
+        cut.outline = NestedObjects.outlineOf(mapping, source);
         return placeholders(cut.skeleton) == cut.spans ? cut : allText(source);
     }
 
@@ -156,7 +156,7 @@ cut.outline = NestedObjects.outlineOf(mapping, source);
             sha.update((byte) 0xFF);
         }
         sha.update(outline);
-return Arrays.copyOf(sha.digest(), HASH_BYTES);
+        return Arrays.copyOf(sha.digest(), HASH_BYTES);
     }
 
     /** The source that has these parts. */

@@ -109,22 +109,27 @@ public final class DocumentWalker {
     private void members(String prefix, JsonParser parser) {
         while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
             String path = prefix.isEmpty() ? parser.currentName() : prefix + parser.currentName();
-            if (mapping.definition().nests()) { refuseSkippedObject(path, prefix.length()); }
-parser.nextToken();
+            if (mapping.definition().nests()) {
+                refuseSkippedObject(path, prefix.length());
+            }
+            parser.nextToken();
             value(path, parser);
         }
     }
 
     /** A dotted name would stand for a nested object that the source does not have. */
-private void refuseSkippedObject(String path, int name) {
- for (int dot = path.indexOf('.', name); dot >= 0 && dot <= Mapping.MAX_PATH_CHARS; dot = path.indexOf('.', dot + 1)) {
-  if (mapping.isNested(path.substring(0, dot))) {
-   throw Failure.invalid("a dotted name cannot lead through [" + path.substring(0, dot) + "], which is nested");
-  }
- }
-}
+    private void refuseSkippedObject(String path, int name) {
+        for (int dot = path.indexOf('.', name);
+                dot >= 0 && dot <= Mapping.MAX_PATH_CHARS;
+                dot = path.indexOf('.', dot + 1)) {
+            if (mapping.isNested(path.substring(0, dot))) {
+                throw Failure.invalid(
+                        "a dotted name cannot lead through [" + path.substring(0, dot) + "], which is nested");
+            }
+        }
+    }
 
-private void value(String path, JsonParser parser) {
+    private void value(String path, JsonParser parser) {
         switch (parser.currentToken()) {
             case VALUE_NULL -> {}
             case START_ARRAY -> {

@@ -35,7 +35,7 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
         }
         if (edit.source != null && edit.missing.isEmpty()) {
             ExtraWords.check(mapping, edit.source);
-NestedObjects.checkCount(mapping, edit.source);
+            NestedObjects.checkCount(mapping, edit.source);
         }
         return edit;
     }
@@ -66,8 +66,10 @@ NestedObjects.checkCount(mapping, edit.source);
 
     private static @Nullable Amendment amend(
             Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte[] before) {
-        if (record.write().op().isNested()) { return NestedPatch.amend(mapping, record, before); }
-Amendment flat = FlatPatch.apply(mapping, record, conditions, before);
+        if (record.write().op().isNested()) {
+            return NestedPatch.amend(mapping, record, before);
+        }
+        Amendment flat = FlatPatch.apply(mapping, record, conditions, before);
         if (flat != null) {
             return flat;
         }
@@ -75,7 +77,8 @@ Amendment flat = FlatPatch.apply(mapping, record, conditions, before);
         byte[] after = edit.source;
         return after == null
                         || !edit.missing.isEmpty()
-                        || Cut.hasText(mapping, record.write().doc()) || !NestedObjects.haveSameStructure(mapping, before, after)
+                        || Cut.hasText(mapping, record.write().doc())
+                        || !NestedObjects.haveSameStructure(mapping, before, after)
                 ? null
                 : new Amendment(after, sink -> LiveValues.compare(mapping, before, after, sink));
     }
@@ -96,10 +99,10 @@ Amendment flat = FlatPatch.apply(mapping, record, conditions, before);
 
     private static Edit patch(Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte[] old) {
         if (record.write().op().isNested()) {
-byte[] source = NestedPatch.apply(mapping, record.write(), old);
-return new Edit(source, source, DocumentWalker.check(mapping, source, record.rules()));
-}
-byte[] doc = record.write().doc();
+            byte[] source = NestedPatch.apply(mapping, record.write(), old);
+            return new Edit(source, source, DocumentWalker.check(mapping, source, record.rules()));
+        }
+        byte[] doc = record.write().doc();
         boolean adds = record.write().op() == Op.ADD;
         JsonObject present = new JsonObject(old);
         // Only the new values are checked, since a mapping judges each value by itself.

@@ -24,15 +24,20 @@ final class FlatJson {
     }
 
     /** The same, but a member may be such an object itself. */
-static @Nullable Members ofTwoLevels(byte[] bytes) { return new FlatJson(bytes).whole(true); }
+    static @Nullable Members ofTwoLevels(byte[] bytes) {
+        return new FlatJson(bytes).whole(true);
+    }
 
-private @Nullable Members whole(boolean twoLevels) {
- Members members = object(twoLevels);
- skipSpace();
- return at == bytes.length ? members : null;
-}
+    private @Nullable Members whole(boolean twoLevels) {
+        Members members = object(twoLevels);
+        skipSpace();
+        return at == bytes.length ? members : null;
+    }
 
-private @Nullable Members object(boolean twoLevels) { if (!takeMark('{')) { return null; }
+    private @Nullable Members object(boolean twoLevels) {
+        if (!takeMark('{')) {
+            return null;
+        }
         Members members = new Members(bytes);
         do {
             if (members.size() == MOST_MEMBERS || !takeMember(members, twoLevels) || members.repeatsLastName()) {
@@ -55,7 +60,7 @@ private @Nullable Members object(boolean twoLevels) { if (!takeMark('{')) { retu
         boolean taken = switch (peek()) {
             case '"' -> takeString();
             case '{' -> twoLevels && object(false) != null;
-case 't' -> takeWord("true");
+            case 't' -> takeWord("true");
             case 'f' -> takeWord("false");
             default -> takeNumber();
         };

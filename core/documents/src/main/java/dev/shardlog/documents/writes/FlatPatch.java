@@ -3,7 +3,6 @@ package dev.shardlog.documents.writes;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.protocol.LogRecord;
-import dev.shardlog.protocol.Op;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,15 +24,21 @@ final class FlatPatch implements DocumentWalker.Sink, LiveValues.Changes {
     static @Nullable Amendment apply(
             Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte[] skeleton) {
         return apply(mapping, record, conditions, "", record.write().doc(), skeleton);
-}
+    }
 
-/**
- * The same for any object of a skeleton.
- *
- * @param prefix of the paths of its members
- */
-static @Nullable Amendment apply(Mapping mapping, LogRecord record, @Nullable Conditions conditions, String prefix, byte[] doc, byte[] skeleton) {
-Members given = FlatJson.of(doc);
+    /**
+     * The same for any object of a skeleton.
+     *
+     * @param prefix of the paths of its members
+     */
+    static @Nullable Amendment apply(
+            Mapping mapping,
+            LogRecord record,
+            @Nullable Conditions conditions,
+            String prefix,
+            byte[] doc,
+            byte[] skeleton) {
+        Members given = FlatJson.of(doc);
         if (given == null || given.hasDottedName()) {
             return null;
         }

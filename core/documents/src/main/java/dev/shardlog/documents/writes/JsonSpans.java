@@ -46,11 +46,11 @@ final class JsonSpans {
         /** Hears each name as it is decoded, even one that has no scalar. */
         default void name(String name) {}
 
-/** Hears of the opening brace of each object but the outermost. */
-default void enter(String path, int start) {}
+        /** Hears of the opening brace of each object but the outermost. */
+        default void enter(String path, int start) {}
 
-/** Hears where the latest of those ends that has not ended yet. */
-default void leave(int end) {}
+        /** Hears where the latest of those ends that has not ended yet. */
+        default void leave(int end) {}
     }
 
     /** In order, at any depth. */
@@ -85,8 +85,8 @@ default void leave(int end) {}
         int start = at;
         if (bytes[start] == '{') {
             reader.enter(path, at++);
-scalarsOfMembers(path + ".", reader);
-reader.leave(at);
+            scalarsOfMembers(path + ".", reader);
+            reader.leave(at);
         } else if (bytes[start] == '[') {
             at++;
             for (skipSpace(); bytes[at] != ']'; skipSpace()) {
@@ -103,50 +103,57 @@ reader.leave(at);
     }
 
     /** Is shown objects until it accepts one. */
-interface ObjectTest { boolean accepts(Members object, int start, int end); }
+    interface ObjectTest {
+        boolean accepts(Members object, int start, int end);
+    }
 
-/** Tries the objects at a dotted path, in order, and returns whether one was accepted. */
-static boolean anyObject(byte[] json, String path, ObjectTest test) {
- return new JsonSpans(json).anyObjectInValue(path, test);
-}
+    /** Tries the objects at a dotted path, in order, and returns whether one was accepted. */
+    static boolean anyObject(byte[] json, String path, ObjectTest test) {
+        return new JsonSpans(json).anyObjectInValue(path, test);
+    }
 
-/** @param rest of the path, from this value on */
-private boolean anyObjectInValue(String rest, ObjectTest test) {
- skipSpace();
- int start = at;
- if (bytes[start] == '[') {
-  at++;
-  for (skipSpace(); bytes[at] != ']'; skipSpace()) {
-   at += bytes[at] == ',' ? 1 : 0;
-   if (anyObjectInValue(rest, test)) { return true; }
-  }
-  at++;
-  return false;
- }
- if (bytes[start] != '{') { skipValue(); return false; }
- return rest.isEmpty() ? test.accepts(members(), start, ++at) : anyObjectInMembers(rest, test);
-}
+    /** @param rest of the path, from this value on */
+    private boolean anyObjectInValue(String rest, ObjectTest test) {
+        skipSpace();
+        int start = at;
+        if (bytes[start] == '[') {
+            at++;
+            for (skipSpace(); bytes[at] != ']'; skipSpace()) {
+                at += bytes[at] == ',' ? 1 : 0;
+                if (anyObjectInValue(rest, test)) {
+                    return true;
+                }
+            }
+            at++;
+            return false;
+        }
+        if (bytes[start] != '{') {
+            skipValue();
+            return false;
+        }
+        return rest.isEmpty() ? test.accepts(members(), start, ++at) : anyObjectInMembers(rest, test);
+    }
 
-private boolean anyObjectInMembers(String rest, ObjectTest test) {
- at++;
- for (skipSpace(); bytes[at] != '}'; skipSpace()) {
-  skipPast('"');
-  int start = at - 1;
-  skipRestOfString();
-  String name = nameOf(bytes, start, at);
-  skipPast(':');
-  skipSpace();
-  if (!rest.startsWith(name) || (rest.length() > name.length() && rest.charAt(name.length()) != '.')) {
-   skipValue();
-  } else if (anyObjectInValue(rest.substring(Math.min(rest.length(), name.length() + 1)), test)) {
-   return true;
-  }
- }
- at++;
- return false;
-}
+    private boolean anyObjectInMembers(String rest, ObjectTest test) {
+        at++;
+        for (skipSpace(); bytes[at] != '}'; skipSpace()) {
+            skipPast('"');
+            int start = at - 1;
+            skipRestOfString();
+            String name = nameOf(bytes, start, at);
+            skipPast(':');
+            skipSpace();
+            if (!rest.startsWith(name) || (rest.length() > name.length() && rest.charAt(name.length()) != '.')) {
+                skipValue();
+            } else if (anyObjectInValue(rest.substring(Math.min(rest.length(), name.length() + 1)), test)) {
+                return true;
+            }
+        }
+        at++;
+        return false;
+    }
 
-/** What a parser gives as the text of this scalar. */
+    /** What a parser gives as the text of this scalar. */
     static String textOf(byte[] json, int start, int end) {
         if (json[start] != '"') {
             return new String(json, start, end - start, ISO_8859_1);

@@ -14,8 +14,8 @@ public final class LiveValues {
     public interface Sink extends DocumentWalker.Sink {
         void changed(String path, Field field) throws IOException;
 
-/** The changes that follow are those of one of the {@link NestedObjects}. The document's own come before all such. */
-default void enter(String path, int ordinal) {}
+        /** The changes that follow are those of one of the {@link NestedObjects}. The document's own come before all such. */
+        default void enter(String path, int ordinal) {}
     }
 
     /** The fields of a document whose values differ. */
@@ -35,25 +35,25 @@ default void enter(String path, int ordinal) {}
 
     public static void compare(Mapping mapping, byte[] before, byte[] after, Sink sink) throws IOException {
         if (Cut.isObject(before) && mapping.definition().nests()) {
-new LiveValues(mapping, sink).compare(NestedObjects.of(mapping, before), NestedObjects.of(mapping, after));
-} else if (Cut.isObject(before)) {
+            new LiveValues(mapping, sink).compare(NestedObjects.of(mapping, before), NestedObjects.of(mapping, after));
+        } else if (Cut.isObject(before)) {
             new LiveValues(mapping, sink).compare(JsonSpans.of(before), JsonSpans.of(after));
         }
     }
 
     private void compare(NestedObjects old, NestedObjects now) throws IOException {
- compare(old.root().texts(), now.root().texts());
- for (int i = 0; i < now.children().size(); i++) {
-  NestedObjects.Part was = old.children().get(i);
-  NestedObjects.Part is = now.children().get(i);
-  if (!is.hasBytesOf(was)) {
-   sink.enter(is.path(), is.ordinal());
-   compare(was.texts(), is.texts());
-  }
- }
-}
+        compare(old.root().texts(), now.root().texts());
+        for (int i = 0; i < now.children().size(); i++) {
+            NestedObjects.Part was = old.children().get(i);
+            NestedObjects.Part is = now.children().get(i);
+            if (!is.hasBytesOf(was)) {
+                sink.enter(is.path(), is.ordinal());
+                compare(was.texts(), is.texts());
+            }
+        }
+    }
 
-/** Without dotted names, all the values of a field are in one member, and the members that are the same can be skipped. */
+    /** Without dotted names, all the values of a field are in one member, and the members that are the same can be skipped. */
     private void compare(Members old, Members now) throws IOException {
         if (old.hasDottedName() || now.hasDottedName()) {
             compare(valuesOf(old, 0, old.size()), valuesOf(now, 0, now.size()));
@@ -78,8 +78,6 @@ new LiveValues(mapping, sink).compare(NestedObjects.of(mapping, before), NestedO
             }
         }
     }
-
-    
 
     /** By path, for some of the members. */
     private static Map<String, List<String>> valuesOf(Members members, int from, int to) {

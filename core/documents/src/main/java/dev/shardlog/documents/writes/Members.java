@@ -80,9 +80,12 @@ final class Members {
         return lead(member) == '{';
     }
 
-    boolean isScalar(int member) { byte lead = lead(member); return lead != '{' && lead != '[' && lead != 'n'; }
+    boolean isScalar(int member) {
+        byte lead = lead(member);
+        return lead != '{' && lead != '[' && lead != 'n';
+    }
 
-boolean hasDottedName() {
+    boolean hasDottedName() {
         for (int member = 0; !plain && member < size; member++) {
             if (name(member).contains(".")) {
                 return true;

@@ -1,24 +1,26 @@
 package dev.shardlog.documents.writes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.FieldOptions;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Invariants;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
-import dev.shardlog.runtime.Failure;
-import dev.shardlog.documents.mapping.Field;
-import dev.shardlog.documents.mapping.FieldOptions;
-import dev.shardlog.documents.values.FieldType;
-import java.util.stream.IntStream;
-import dev.shardlog.runtime.Invariants;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.shardlog.documents.mapping.Mapping;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Divides a source, or a skeleton, among the document and the objects of its {@code nested} fields, its <b>children</b>. A child is
  * known by its path and its <b>ordinal</b>: its place among all those of the document at that path.
@@ -47,6 +49,7 @@ public final class NestedObjects {
         private final List<Value> values = new ArrayList<>();
         /** It, and those that include its values. */
         private final List<Part> holders = new ArrayList<>(List.of(this));
+
         private final Map<String, Integer> descendants = new TreeMap<>();
         private int end;
 
@@ -57,12 +60,18 @@ public final class NestedObjects {
             this.start = start;
         }
 
-        public String path() { return path; }
+        public String path() {
+            return path;
+        }
 
-        public int ordinal() { return ordinal; }
+        public int ordinal() {
+            return ordinal;
+        }
 
         /** How many children lie within it at any depth, by their path. */
-        public Map<String, Integer> descendants() { return descendants; }
+        public Map<String, Integer> descendants() {
+            return descendants;
+        }
 
         /** Gives a sink the values that it is indexed with. */
         public void walk(DocumentWalker.Sink sink) {
@@ -75,7 +84,8 @@ public final class NestedObjects {
             Map<String, List<String>> texts = new LinkedHashMap<>();
             for (Value value : values) {
                 if (value.field.isLive()) {
-                    texts.computeIfAbsent(value.path, first -> new ArrayList<>(1)).add(textOf(value));
+                    texts.computeIfAbsent(value.path, first -> new ArrayList<>(1))
+                            .add(textOf(value));
                 }
             }
             return texts;
@@ -85,7 +95,9 @@ public final class NestedObjects {
             return Arrays.equals(json, start, end, other.json(), other.start, other.end);
         }
 
-        private byte[] json() { return json; }
+        private byte[] json() {
+            return json;
+        }
 
         /** A copy goes to the nearest object that its target lies within. */
         private void take(Value value) {
@@ -100,6 +112,7 @@ public final class NestedObjects {
     private final class Reader implements JsonSpans.ScalarReader {
         /** For each object that is open, the part that was in hand before it. */
         private final Deque<Part> outer = new ArrayDeque<>();
+
         private Part current = root;
 
         @Override
@@ -128,7 +141,8 @@ public final class NestedObjects {
             if (field != null && field.type() != FieldType.OBJECT) {
                 current.take(new Value(path, field, start, end));
                 for (String target : field.options().copyTo()) {
-                    current.take(new Value(target, requireNonNull(mapping.fields().get(target)), start, end));
+                    current.take(
+                            new Value(target, requireNonNull(mapping.fields().get(target)), start, end));
                 }
             }
         }
@@ -152,7 +166,8 @@ public final class NestedObjects {
         for (Part around = parent; around != null; around = around.parent) {
             around.descendants.merge(path, 1, Integer::sum);
         }
-        FieldOptions.Nesting nesting = requireNonNull(requireNonNull(mapping.fields().get(path)).options().nesting());
+        FieldOptions.Nesting nesting = requireNonNull(
+                requireNonNull(mapping.fields().get(path)).options().nesting());
         if (nesting.inParent()) {
             child.holders.addAll(parent.holders);
         }
@@ -163,12 +178,18 @@ public final class NestedObjects {
         return child;
     }
 
-    private String textOf(Value value) { return JsonSpans.textOf(json, value.start, value.end); }
+    private String textOf(Value value) {
+        return JsonSpans.textOf(json, value.start, value.end);
+    }
 
-    public Part root() { return root; }
+    public Part root() {
+        return root;
+    }
 
     /** By their paths, and then their ordinals. */
-    public List<Part> children() { return children; }
+    public List<Part> children() {
+        return children;
+    }
 
     /** Whether a path is below another. All are below the empty one. */
     public static boolean liesWithin(String path, String outer) {
@@ -231,7 +252,8 @@ public final class NestedObjects {
 
     /** Whether both have the same children, in the same parents, whatever their values. */
     static boolean haveSameStructure(Mapping mapping, byte[] one, byte[] other) {
-        return !mapping.definition().nests() || of(mapping, one).structure().compareTo(of(mapping, other).structure()) == 0;
+        return !mapping.definition().nests()
+                || of(mapping, one).structure().compareTo(of(mapping, other).structure()) == 0;
     }
 
     private StringBuilder structure() {

@@ -1,15 +1,17 @@
 package dev.shardlog.documents.writes;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import dev.shardlog.runtime.Failure;
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.documents.mapping.FieldOptions;
-import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.documents.mapping.Mapping;
-import org.jspecify.annotations.Nullable;
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
-import static java.util.Objects.requireNonNull;
+import dev.shardlog.runtime.Failure;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A set or an add of one of a document's {@link NestedObjects}: the first at a path whose members have the values of a key.
  *
@@ -23,6 +25,7 @@ final class NestedPatch implements JsonSpans.ObjectTest {
 
     /** Of the object that was tried last. */
     private int ordinal = -1;
+
     private int start;
     private int end;
 
@@ -44,7 +47,9 @@ final class NestedPatch implements JsonSpans.ObjectTest {
                 case "path" -> path = doc.lead(member) == '"' ? textOf(doc, member) : null;
                 case "key" -> key = doc.isObject(member) ? doc.value(member) : null;
                 case "values" -> values = doc.isObject(member) ? doc.value(member) : null;
-                default -> { return null; }
+                default -> {
+                    return null;
+                }
             }
         }
         return path == null || key == null || values == null ? null : new NestedPatch(path, JsonSpans.of(key), values);
@@ -73,15 +78,25 @@ final class NestedPatch implements JsonSpans.ObjectTest {
     static @Nullable Amendment amend(Mapping mapping, LogRecord record, byte[] before) {
         Members doc = FlatJson.ofTwoLevels(record.write().doc());
         NestedPatch patch = doc == null ? null : of(doc);
-        if (patch == null || !mapping.isNested(patch.path) || !patch.hasLiveKey(mapping) || !JsonSpans.anyObject(before, patch.path, patch)) {
+        if (patch == null
+                || !mapping.isNested(patch.path)
+                || !patch.hasLiveKey(mapping)
+                || !JsonSpans.anyObject(before, patch.path, patch)) {
             return null;
         }
-        Amendment own = FlatPatch.apply(mapping, record, null, patch.path + ".", patch.values, Arrays.copyOfRange(before, patch.start, patch.end));
+        Amendment own = FlatPatch.apply(
+                mapping,
+                record,
+                null,
+                patch.path + ".",
+                patch.values,
+                Arrays.copyOfRange(before, patch.start, patch.end));
         if (own == null) {
             return null;
         }
         byte[] after = patch.replace(before, own.skeleton());
-        FieldOptions.Nesting nesting = requireNonNull(requireNonNull(mapping.fields().get(patch.path)).options().nesting());
+        FieldOptions.Nesting nesting = requireNonNull(
+                requireNonNull(mapping.fields().get(patch.path)).options().nesting());
         return new Amendment(after, sink -> {
             if (nesting.inParent() || nesting.inRoot()) {
                 LiveValues.compare(mapping, before, after, sink);
@@ -94,7 +109,8 @@ final class NestedPatch implements JsonSpans.ObjectTest {
 
     private boolean hasLiveKey(Mapping mapping) {
         for (int member = 0; member < key.size(); member++) {
-            if (Cut.isText(mapping.fields().get(path + "." + key.name(member)), key.end(member) - key.valueStart(member))) {
+            if (Cut.isText(
+                    mapping.fields().get(path + "." + key.name(member)), key.end(member) - key.valueStart(member))) {
                 return false;
             }
         }
@@ -120,6 +136,10 @@ final class NestedPatch implements JsonSpans.ObjectTest {
     }
 
     private byte[] replace(byte[] json, byte[] object) {
-        return ByteBuffer.allocate(json.length - (end - start) + object.length).put(json, 0, start).put(object).put(json, end, json.length - end).array();
+        return ByteBuffer.allocate(json.length - (end - start) + object.length)
+                .put(json, 0, start)
+                .put(object)
+                .put(json, end, json.length - end)
+                .array();
     }
 }

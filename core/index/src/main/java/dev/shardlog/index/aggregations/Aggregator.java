@@ -1,7 +1,5 @@
 package dev.shardlog.index.aggregations;
 
-import dev.shardlog.query.queries.Enclosed;
-import dev.shardlog.query.aggregations.NestedAggregation;
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.details.HitDetailer;
 import dev.shardlog.index.hits.FieldReader;
@@ -23,6 +21,7 @@ import dev.shardlog.query.aggregations.FiltersAggregation;
 import dev.shardlog.query.aggregations.GlobalAggregation;
 import dev.shardlog.query.aggregations.HistogramAggregation;
 import dev.shardlog.query.aggregations.MetricAggregation;
+import dev.shardlog.query.aggregations.NestedAggregation;
 import dev.shardlog.query.aggregations.Partial;
 import dev.shardlog.query.aggregations.RangeAggregation;
 import dev.shardlog.query.aggregations.TermsAggregation;
@@ -30,6 +29,7 @@ import dev.shardlog.query.aggregations.TopHitsAggregation;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
 import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.queries.Enclosed;
 import dev.shardlog.query.queries.MatchAll;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,9 +56,9 @@ public final class Aggregator {
     private final Matches root;
     private final TopHitsAggregator topHits;
     private final FilterAggregator filters;
-private final NestedAggregator nested;
-/** That of the nested objects that it aggregates; empty for documents. */
-private final String path;
+    private final NestedAggregator nested;
+    /** That of the nested objects that it aggregates; empty for documents. */
+    private final String path;
 
     /** @param root the matches of the search's query */
     public Aggregator(
@@ -67,10 +67,22 @@ private final String path;
             TermDictionaries dictionaries,
             Budget budget,
             Search.Scope scope,
-            Translator translator, Matches root) { this(segments, workers, dictionaries, budget, scope, translator, root, ""); }
+            Translator translator,
+            Matches root) {
+        this(segments, workers, dictionaries, budget, scope, translator, root, "");
+    }
 
-private Aggregator(List<SearchedSegment> segments, SegmentWorkers workers, TermDictionaries dictionaries, Budget budget, Search.Scope scope, Translator translator, Matches root, String path) {
-this.path = path; this.nested = new NestedAggregator(root);
+    private Aggregator(
+            List<SearchedSegment> segments,
+            SegmentWorkers workers,
+            TermDictionaries dictionaries,
+            Budget budget,
+            Search.Scope scope,
+            Translator translator,
+            Matches root,
+            String path) {
+        this.path = path;
+        this.nested = new NestedAggregator(root);
         this.segments = segments;
         this.workers = workers;
         this.dictionaries = dictionaries;
@@ -112,15 +124,17 @@ this.path = path; this.nested = new NestedAggregator(root);
             case HistogramAggregation histogram -> HistogramAggregator.run(this, histogram, children, docs);
             case MetricAggregation metric -> MetricAggregator.run(this, metric, docs);
             case NestedAggregation other -> nested.run(this, other, children, docs);
-case RangeAggregation ranges -> RangeAggregator.run(this, ranges, children, docs);
+            case RangeAggregation ranges -> RangeAggregator.run(this, ranges, children, docs);
             case TermsAggregation terms -> TermsAggregator.run(this, terms, children, docs);
         };
     }
 
     /** One for these objects at another path. */
-Aggregator at(String other, Matches all) { return new Aggregator(segments, workers, dictionaries, budget, scope, translator, all, other); }
+    Aggregator at(String other, Matches all) {
+        return new Aggregator(segments, workers, dictionaries, budget, scope, translator, all, other);
+    }
 
-private Buckets global(List<Aggregation> children) throws IOException {
+    private Buckets global(List<Aggregation> children) throws IOException {
         Matches all = everything();
         budget.countBuckets(1);
         Aggregator unbounded = new Aggregator(
@@ -153,7 +167,12 @@ private Buckets global(List<Aggregation> children) throws IOException {
         Window window = new Window();
         Clause all = translator.everything();
         Matches found = new Matches(budget::hold);
-        for (SearchedSegment whole : segments) { SearchedSegment segment = whole.at(scope.index(), path); if (segment == null) { continue; } Matcher matcher = all.open(segment);
+        for (SearchedSegment whole : segments) {
+            SearchedSegment segment = whole.at(scope.index(), path);
+            if (segment == null) {
+                continue;
+            }
+            Matcher matcher = all.open(segment);
             for (int base = 0; matcher != null && base < segment.maxDoc(); base = window.end()) {
                 matcher.addTo(window.reset(base, (int) Math.min(segment.maxDoc(), (long) base + Window.MOST_DOCS)));
                 window.retain(segment.leaf().live());

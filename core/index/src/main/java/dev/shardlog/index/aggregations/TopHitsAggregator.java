@@ -1,11 +1,10 @@
 package dev.shardlog.index.aggregations;
 
-import org.jspecify.annotations.Nullable;
-import dev.shardlog.index.hits.Sorting;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.hits.HitFetcher;
+import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.Matcher;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.lucene.internal.hppc.FloatArrayList;
 import org.apache.lucene.internal.hppc.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the {@code top_hits} of one index. */
 final class TopHitsAggregator {
@@ -28,7 +28,7 @@ final class TopHitsAggregator {
 
     private final Matches root;
     private final Query query;
-private @Nullable Sorting sorting;
+    private @Nullable Sorting sorting;
     private final Window window = new Window();
 
     /** By the place of the segment: the root's documents there, and their scores. */
@@ -47,8 +47,10 @@ private @Nullable Sorting sorting;
             score(aggregator);
         }
         aggregator.budget.spend(docs.count() * (1 + asked.page().sort().size()));
-        if (sorting == null) { sorting = aggregator.translator.sorting(aggregator.scope.sortFilters()); }
-TopHits top = new TopHits(sorting, asked.page(), aggregator.budget);
+        if (sorting == null) {
+            sorting = aggregator.translator.sorting(aggregator.scope.sortFilters());
+        }
+        TopHits top = new TopHits(sorting, asked.page(), aggregator.budget);
         float best = 0;
         for (Matches.Part part : docs.parts()) {
             top.enter(part.segment(), null);
@@ -66,8 +68,12 @@ TopHits top = new TopHits(sorting, asked.page(), aggregator.budget);
         }
         List<TopHits.Candidate> chosen = top.inOrder();
         aggregator.budget.spend((long) STEPS_PER_HIT * chosen.size());
-        List<SearchHit> hits =
-                new HitFetcher(aggregator.scope.index(), asked.page(), asked.fetch().between(0, chosen.size()), aggregator.budget).fetch(chosen);
+        List<SearchHit> hits = new HitFetcher(
+                        aggregator.scope.index(),
+                        asked.page(),
+                        asked.fetch().between(0, chosen.size()),
+                        aggregator.budget)
+                .fetch(chosen);
         return new BucketHits(
                 aggregator.scope.index(), docs.count(), best, aggregator.detailer.add(asked.details(), chosen, hits));
     }

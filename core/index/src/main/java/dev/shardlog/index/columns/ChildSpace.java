@@ -1,20 +1,22 @@
 package dev.shardlog.index.columns;
 
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DocValues;
-import java.util.HashMap;
-import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
-import java.util.Map;
-import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
-import org.jspecify.annotations.Nullable;
 import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.util.packed.PackedInts;
-import org.apache.lucene.util.packed.PackedLongValues;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.packed.PackedInts;
+import org.apache.lucene.util.packed.PackedLongValues;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A Lucene index beside a segment's own, whose documents are the {@linkplain NestedObjects children} at some nested paths. They lie in
  * the order of their documents, their <b>roots</b>, and then of their paths and ordinals. So a root's numbers stay few, and a child's
@@ -39,7 +41,8 @@ public final class ChildSpace {
     public ChildSpace(int number, LeafReader roots, LeafReader reader) throws IOException {
         this.number = number;
         this.reader = reader;
-        PackedLongValues.Builder sums = PackedLongValues.monotonicBuilder(PackedInts.COMPACT).add(0);
+        PackedLongValues.Builder sums =
+                PackedLongValues.monotonicBuilder(PackedInts.COMPACT).add(0);
         NumericDocValues counts = DocValues.getNumeric(roots, countField(number));
         long sum = 0;
         for (int root = 0; root < roots.maxDoc(); root++) {
@@ -47,7 +50,8 @@ public final class ChildSpace {
             sums.add(sum);
         }
         if (sum != reader.maxDoc()) {
-            throw new CorruptIndexException("its documents and their nested objects do not belong together", reader.toString());
+            throw new CorruptIndexException(
+                    "its documents and their nested objects do not belong together", reader.toString());
         }
         this.starts = sums.build();
         for (TermsEnum each = Terms.getTerms(reader, PATH).iterator(); each.next() != null; ) {
@@ -57,7 +61,8 @@ public final class ChildSpace {
     }
 
     private PackedInts.Mutable pathsOfChildren() throws IOException {
-        PackedInts.Mutable all = PackedInts.getMutable(reader.maxDoc(), PackedInts.bitsRequired(pathNumbers.size() - 1), PackedInts.COMPACT);
+        PackedInts.Mutable all = PackedInts.getMutable(
+                reader.maxDoc(), PackedInts.bitsRequired(pathNumbers.size() - 1), PackedInts.COMPACT);
         for (Map.Entry<String, Integer> path : pathNumbers.entrySet()) {
             PostingsEnum children = reader.postings(new Term(PATH, path.getKey()), PostingsEnum.NONE);
             for (int child = children.nextDoc(); child != NO_MORE_DOCS; child = children.nextDoc()) {
@@ -77,12 +82,18 @@ public final class ChildSpace {
         return "_children" + number;
     }
 
-    public int number() { return number; }
+    public int number() {
+        return number;
+    }
 
-    public LeafReader reader() { return reader; }
+    public LeafReader reader() {
+        return reader;
+    }
 
     /** Its children end where those of the next root start. */
-    int startOf(int root) { return (int) starts.get(root); }
+    int startOf(int root) {
+        return (int) starts.get(root);
+    }
 
     /**
      * Negative if it has no such child.
@@ -106,7 +117,11 @@ public final class ChildSpace {
         int low = 0;
         for (int high = (int) starts.size() - 1; high - low > 1; ) {
             int middle = (low + high) >>> 1;
-            if (startOf(middle) <= child) { low = middle; } else { high = middle; }
+            if (startOf(middle) <= child) {
+                low = middle;
+            } else {
+                high = middle;
+            }
         }
         return low;
     }

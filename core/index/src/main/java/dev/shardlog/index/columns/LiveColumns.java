@@ -1,6 +1,5 @@
 package dev.shardlog.index.columns;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
@@ -72,23 +72,34 @@ public final class LiveColumns implements AutoCloseable {
      * @param documents called by the writer for each view
      */
     public SegmentColumns prepare(LeafReader reader, Supplier<SegmentDocuments> documents) throws IOException {
-return prepare(reader, List.of(), documents);
-}
+        return prepare(reader, List.of(), documents);
+    }
 
-/** The same for a segment with nested objects, whose readers stay open as long as its own. */
-public SegmentColumns prepare(LeafReader reader, List<ChildSpace> spaces, Supplier<SegmentDocuments> documents) throws IOException {
-Set<String> changing = new HashSet<>(); segments.stream().flatMap(LiveColumns::withChildren).forEach(other -> other.writers.forEach((field, writer) -> {
-            if (writer.column().changed().count() > 0) {
-                changing.add(field);
+    /** The same for a segment with nested objects, whose readers stay open as long as its own. */
+    public SegmentColumns prepare(LeafReader reader, List<ChildSpace> spaces, Supplier<SegmentDocuments> documents)
+            throws IOException {
+        Set<String> changing = new HashSet<>();
+        segments.stream()
+                .flatMap(LiveColumns::withChildren)
+                .forEach(other -> other.writers.forEach((field, writer) -> {
+                    if (writer.column().changed().count() > 0) {
+                        changing.add(field);
+                    }
+                }));
+        SegmentColumns segment = new SegmentColumns(reader, documents, spaces, null);
+        for (SegmentColumns each : withChildren(segment).toList()) {
+            for (FieldInfo field : each.reader().getFieldInfos()) {
+                if (changing.contains(field.name) && shownBytes + segment.bytes < mostBytes / 2) {
+                    writerOf(each, field.name, field.getDocValuesType() == DocValuesType.SORTED_SET);
+                }
             }
-        }));
-        SegmentColumns segment = new SegmentColumns(reader, documents, spaces, null); for (SegmentColumns each : withChildren(segment).toList()) { for (FieldInfo field : each.reader().getFieldInfos()) {
-            if (changing.contains(field.name) && shownBytes + segment.bytes < mostBytes / 2) {
-                writerOf(each, field.name, field.getDocValuesType() == DocValuesType.SORTED_SET); } } } return segment; }
+        }
+        return segment;
+    }
 
-private static Stream<SegmentColumns> withChildren(SegmentColumns segment) {
-return Stream.concat(Stream.of(segment), segment.children().stream().map(SegmentColumns.Children::columns));
-}
+    private static Stream<SegmentColumns> withChildren(SegmentColumns segment) {
+        return Stream.concat(Stream.of(segment), segment.children().stream().map(SegmentColumns.Children::columns));
+    }
 
     /** All its documents are dead at first. Its reader is retained until it is dropped and no view has it. */
     public void add(SegmentColumns segment) {

@@ -1,20 +1,20 @@
 package dev.shardlog.index.columns;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /** A segment, and all about it that changes. Only {@link LiveColumns} changes that, and only a {@link View} shows it. */
 public final class SegmentColumns {
     private final LeafReader reader;
     private final Supplier<SegmentDocuments> documents;
-private final List<Children> children;
-/** Itself, or the segment whose children it has, and whose {@link #bytes} include its columns. */
-final SegmentColumns root;
+    private final List<Children> children;
+    /** Itself, or the segment whose children it has, and whose {@link #bytes} include its columns. */
+    final SegmentColumns root;
 
     /** The fields that have changed, or are likely to. */
     final Map<String, ColumnWriter> writers = new ConcurrentHashMap<>();
@@ -30,12 +30,18 @@ final SegmentColumns root;
     private int liveCount;
 
     /** The columns of a {@link ChildSpace}. */
-public record Children(ChildSpace space, SegmentColumns columns) {}
+    public record Children(ChildSpace space, SegmentColumns columns) {}
 
-/** @param root null unless these are the columns of its children */
-SegmentColumns(LeafReader reader, Supplier<SegmentDocuments> documents, List<ChildSpace> spaces, @Nullable SegmentColumns root) {
-this.root = root == null ? this : root;
-this.children = spaces.stream().map(space -> new Children(space, new SegmentColumns(space.reader(), documents, List.of(), this))).toList();
+    /** @param root null unless these are the columns of its children */
+    SegmentColumns(
+            LeafReader reader,
+            Supplier<SegmentDocuments> documents,
+            List<ChildSpace> spaces,
+            @Nullable SegmentColumns root) {
+        this.root = root == null ? this : root;
+        this.children = spaces.stream()
+                .map(space -> new Children(space, new SegmentColumns(space.reader(), documents, List.of(), this)))
+                .toList();
         this.reader = reader;
         this.documents = documents;
         this.live = new FixedBitSet(reader.maxDoc());
@@ -46,16 +52,22 @@ this.children = spaces.stream().map(space -> new Children(space, new SegmentColu
         return reader;
     }
 
-    public List<Children> children() { return children; }
+    public List<Children> children() {
+        return children;
+    }
 
-/** Null if the segment has nothing in the space of this path. */
-public @Nullable Children childrenAt(String path) {
- int number = ChildSpace.numberOf(path);
- for (Children each : children) { if (each.space().number() == number) { return each; } }
- return null;
-}
+    /** Null if the segment has nothing in the space of this path. */
+    public @Nullable Children childrenAt(String path) {
+        int number = ChildSpace.numberOf(path);
+        for (Children each : children) {
+            if (each.space().number() == number) {
+                return each;
+            }
+        }
+        return null;
+    }
 
-/** Whether the field's column is on the heap, so that it can change. */
+    /** Whether the field's column is on the heap, so that it can change. */
     public boolean isLoaded(String field) {
         return writers.containsKey(field);
     }
@@ -98,12 +110,12 @@ public @Nullable Children childrenAt(String path) {
         }
         live.flip(doc);
         liveCount += alive ? 1 : -1;
-for (int i = 0; i < children.size(); i++) {
- Children each = children.get(i);
- for (int child = each.space().startOf(doc), end = each.space().startOf(doc + 1); child < end; child++) {
-  each.columns().setLive(child, alive);
- }
-}
+        for (int i = 0; i < children.size(); i++) {
+            Children each = children.get(i);
+            for (int child = each.space().startOf(doc), end = each.space().startOf(doc + 1); child < end; child++) {
+                each.columns().setLive(child, alive);
+            }
+        }
         return true;
     }
 

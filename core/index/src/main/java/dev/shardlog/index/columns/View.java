@@ -1,6 +1,5 @@
 package dev.shardlog.index.columns;
 
-import java.util.function.Function;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.apache.lucene.index.LeafReader;
@@ -46,30 +46,33 @@ public final class View implements AutoCloseable {
         Revision alone = new Revision(revision.number, Map.of());
         List<Leaf> copies = new ArrayList<>();
         for (Leaf leaf : leaves) {
-copies.add(detach(leaf, alone, fields, memory));
+            copies.add(detach(leaf, alone, fields, memory));
         }
         return new View(alone, copies);
     }
 
-    private static Leaf detach(Leaf leaf, Revision alone, Predicate<String> fields, LongConsumer memory) throws IOException {
-            memory.accept(leaf.live.ramBytesUsed());
-            Map<String, Column> columns = new HashMap<>();
-            for (String field : leaf.segment.writers.keySet()) {
-                Column column = fields.test(field) ? leaf.changing(field) : null;
-                if (column != null && column.changed().count() > 0) {
-                    long likely = column.bytes();
-                    memory.accept(likely);
-                    Column copy = column.copyAsRead(leaf.read(column));
-                    memory.accept(copy.changingBytes() - likely);
-                    columns.put(field, copy);
-                }
+    private static Leaf detach(Leaf leaf, Revision alone, Predicate<String> fields, LongConsumer memory)
+            throws IOException {
+        memory.accept(leaf.live.ramBytesUsed());
+        Map<String, Column> columns = new HashMap<>();
+        for (String field : leaf.segment.writers.keySet()) {
+            Column column = fields.test(field) ? leaf.changing(field) : null;
+            if (column != null && column.changed().count() > 0) {
+                long likely = column.bytes();
+                memory.accept(likely);
+                Column copy = column.copyAsRead(leaf.read(column));
+                memory.accept(copy.changingBytes() - likely);
+                columns.put(field, copy);
             }
-List<Leaf> children = new ArrayList<>();
-for (Leaf child : leaf.children) { children.add(detach(child, alone, fields, memory)); }
-return new Leaf(leaf, alone, columns, children, leaf.documents);
-}
+        }
+        List<Leaf> children = new ArrayList<>();
+        for (Leaf child : leaf.children) {
+            children.add(detach(child, alone, fields, memory));
+        }
+        return new Leaf(leaf, alone, columns, children, leaf.documents);
+    }
 
-/** For one who holds it, and lends it to another, who closes it too. */
+    /** For one who holds it, and lends it to another, who closes it too. */
     public View retain() {
         holders.incrementAndGet();
         return this;
@@ -109,7 +112,13 @@ return new Leaf(leaf, alone, columns, children, leaf.documents);
 
         private final List<Leaf> children;
 
-private Leaf(Leaf original, Revision revision, @Nullable Map<String, Column> copies, List<Leaf> children, SegmentDocuments documents) { this.children = children;
+        private Leaf(
+                Leaf original,
+                Revision revision,
+                @Nullable Map<String, Column> copies,
+                List<Leaf> children,
+                SegmentDocuments documents) {
+            this.children = children;
             this.segment = original.segment;
             this.revision = revision;
             this.live = original.live;
@@ -119,7 +128,11 @@ private Leaf(Leaf original, Revision revision, @Nullable Map<String, Column> cop
         }
 
         private Leaf(SegmentColumns segment, Revision revision, SegmentDocuments documents) {
-this.children = segment.children().isEmpty() ? List.of() : segment.children().stream().map(each -> new Leaf(each.columns(), revision, documents)).toList();
+            this.children = segment.children().isEmpty()
+                    ? List.of()
+                    : segment.children().stream()
+                            .map(each -> new Leaf(each.columns(), revision, documents))
+                            .toList();
             this.copies = null;
             this.segment = segment;
             this.revision = revision;
@@ -159,17 +172,21 @@ this.children = segment.children().isEmpty() ? List.of() : segment.children().st
         }
 
         /** One for each of its segment's {@link SegmentColumns#children}. They cannot read their {@link #documents}. */
-public List<Leaf> children() { return children; }
+        public List<Leaf> children() {
+            return children;
+        }
 
-/** Null if the segment has nothing in the space of this path. */
-public @Nullable Leaf childrenAt(String path, Function<ChildSpace, SegmentDocuments> reader) {
- SegmentColumns.Children found = segment.childrenAt(path);
- if (found == null) { return null; }
- Leaf child = children.get(segment.children().indexOf(found));
- return new Leaf(child, revision, child.copies, List.of(), reader.apply(found.space()));
-}
+        /** Null if the segment has nothing in the space of this path. */
+        public @Nullable Leaf childrenAt(String path, Function<ChildSpace, SegmentDocuments> reader) {
+            SegmentColumns.Children found = segment.childrenAt(path);
+            if (found == null) {
+                return null;
+            }
+            Leaf child = children.get(segment.children().indexOf(found));
+            return new Leaf(child, revision, child.copies, List.of(), reader.apply(found.space()));
+        }
 
-/** As plain Lucene, with the view's values and live documents. It needs no closing. */
+        /** As plain Lucene, with the view's values and live documents. It needs no closing. */
         public LeafReader current() {
             return new CurrentReader(this);
         }

@@ -1,6 +1,5 @@
 package dev.shardlog.index.details;
 
-import dev.shardlog.query.queries.Nested;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Budget;
@@ -15,6 +14,7 @@ import dev.shardlog.query.queries.Fuzziness;
 import dev.shardlog.query.queries.Fuzzy;
 import dev.shardlog.query.queries.Match;
 import dev.shardlog.query.queries.MatchPhrase;
+import dev.shardlog.query.queries.Nested;
 import dev.shardlog.query.queries.PhrasePrefix;
 import dev.shardlog.query.queries.Query;
 import dev.shardlog.query.queries.ScoredTerm;
@@ -89,8 +89,10 @@ final class Explainer implements Detail {
             case DisMax any -> any.tieBreaker() == 0 ? "max of:" : "max plus " + any.tieBreaker() + " times others of:";
             case FunctionScore functions ->
                 "function score, boost mode [" + Json.label(functions.boostMode()) + "], of:";
-            case Nested nested -> "score mode [" + Json.label(nested.scoring()) + "] of the objects that match in [" + nested.path() + "]";
-case Match match -> match.fields().size() == 1 ? "sum of:" : "blended(" + match.text() + ")";
+            case Nested nested ->
+                "score mode [" + Json.label(nested.scoring()) + "] of the objects that match in [" + nested.path()
+                        + "]";
+            case Match match -> match.fields().size() == 1 ? "sum of:" : "blended(" + match.text() + ")";
             case ScoredTerm(String path, String term) -> "weight(" + path + ":" + term + ")";
             case Fuzzy fuzzy -> "weight(" + fuzzy.path() + ":" + fuzzy.term() + "~)";
             case MatchPhrase phrase -> "weight(" + phrase.path() + ":\"" + phrase.text() + "\")";

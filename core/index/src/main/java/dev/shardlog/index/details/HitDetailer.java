@@ -1,6 +1,5 @@
 package dev.shardlog.index.details;
 
-import dev.shardlog.query.hits.NestedHits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.values.Json;
@@ -10,6 +9,7 @@ import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.queries.Translator;
 import dev.shardlog.query.hits.DocValueField;
 import dev.shardlog.query.hits.HitDetails;
+import dev.shardlog.query.hits.NestedHits;
 import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -54,7 +53,11 @@ public final class HitDetailer {
             details = prepare(scope.details().get(place));
             prepared.put(place, details);
         }
-        List<ObjectNode> members = hits.stream().map(hit -> hit.details() == null ? Json.object() : (ObjectNode) Json.read(hit.details().getBytes(UTF_8))).toList();
+        List<ObjectNode> members = hits.stream()
+                .map(hit -> hit.details() == null
+                        ? Json.object()
+                        : (ObjectNode) Json.read(hit.details().getBytes(UTF_8)))
+                .toList();
         for (Detail detail : details) {
             detail.add(chosen, members);
         }
@@ -81,8 +84,10 @@ public final class HitDetailer {
         if (asked.explain()) {
             details.add(new Explainer(translator, scope.query(), budget));
         }
-        for (NestedHits list : asked.innerHits()) { details.add(new NestedHitFinder(scope.index(), list, translator, budget)); }
-return details;
+        for (NestedHits list : asked.innerHits()) {
+            details.add(new NestedHitFinder(scope.index(), list, translator, budget));
+        }
+        return details;
     }
 
     private Detail nameOf(String name, Probe probe) {

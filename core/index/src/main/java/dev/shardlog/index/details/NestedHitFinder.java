@@ -1,34 +1,36 @@
 package dev.shardlog.index.details;
 
-import tools.jackson.databind.node.ArrayNode;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.writes.NestedObjects;
+import dev.shardlog.index.hits.HitFetcher;
+import dev.shardlog.index.hits.Sorting;
+import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Clause;
-import java.util.Comparator;
-import dev.shardlog.index.hits.HitFetcher;
-import dev.shardlog.query.hits.HitWriter;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import dev.shardlog.index.matching.Join;
-import dev.shardlog.documents.values.Json;
+import dev.shardlog.index.matching.Matcher;
+import dev.shardlog.index.matching.Passes;
+import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.matching.Stretches;
+import dev.shardlog.index.matching.Window;
+import dev.shardlog.index.queries.Translator;
+import dev.shardlog.query.hits.HitWriter;
+import dev.shardlog.query.hits.NestedHits;
+import dev.shardlog.query.hits.Paging;
+import dev.shardlog.query.hits.SearchHit;
+import dev.shardlog.query.plan.Search;
+import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import dev.shardlog.index.matching.Matcher;
-import dev.shardlog.documents.mapping.Names;
-import dev.shardlog.query.hits.NestedHits;
-import dev.shardlog.documents.writes.NestedObjects;
+import java.util.stream.IntStream;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
-import dev.shardlog.query.hits.Paging;
-import dev.shardlog.index.matching.Passes;
 import tools.jackson.databind.util.RawValue;
-import dev.shardlog.query.plan.Search;
-import dev.shardlog.query.hits.SearchHit;
-import dev.shardlog.index.matching.SearchedSegment;
-import dev.shardlog.index.hits.Sorting;
-import dev.shardlog.index.matching.Stretches;
-import dev.shardlog.index.hits.TopHits;
-import dev.shardlog.index.queries.Translator;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.shardlog.index.matching.Window;
+
 /** Finds one list of {@code inner_hits}: the nested objects of each hit that a query matches. */
 final class NestedHitFinder implements Detail {
     private static final int LIST_BYTES = 256;
@@ -47,6 +49,7 @@ final class NestedHitFinder implements Detail {
 
     /** Of the hit in hand. */
     private long total;
+
     private float bestScore;
 
     NestedHitFinder(String index, NestedHits asked, Translator translator, Budget budget) throws IOException {
@@ -57,7 +60,10 @@ final class NestedHitFinder implements Detail {
         this.clause = own.translate(asked.query(), asked.page().scored());
         this.weight = own.weight();
         this.sorting = translator.sorting(asked.sortFilters());
-        this.detailer = new HitDetailer(new Search.Scope(index, asked.query(), null, List.of(), List.of(asked.details()), Map.of()), translator, budget);
+        this.detailer = new HitDetailer(
+                new Search.Scope(index, asked.query(), null, List.of(), List.of(asked.details()), Map.of()),
+                translator,
+                budget);
     }
 
     @Override
@@ -65,8 +71,12 @@ final class NestedHitFinder implements Detail {
         Join join = null;
         Passes passes = null;
         SearchedSegment segment = null;
-        for (int place : IntStream.range(0, hits.size()).boxed()
-                .sorted(Comparator.comparingInt((Integer each) -> hits.get(each).segment().place()).thenComparingInt(each -> hits.get(each).doc())).toList()) {
+        for (int place : IntStream.range(0, hits.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(
+                                (Integer each) -> hits.get(each).segment().place())
+                        .thenComparingInt(each -> hits.get(each).doc()))
+                .toList()) {
             TopHits.Candidate hit = hits.get(place);
             if (!NestedObjects.liesWithin(asked.path(), hit.segment().path())) {
                 return;
@@ -79,43 +89,52 @@ final class NestedHitFinder implements Detail {
             }
             total = 0;
             bestScore = 0;
-            List<TopHits.Candidate> chosen = join == null || passes == null ? List.of() : choose(join, passes, hit.doc());
+            List<TopHits.Candidate> chosen =
+                    join == null || passes == null ? List.of() : choose(join, passes, hit.doc());
             into.get(place).withObjectProperty("inner_hits").putRawValue(asked.name(), write(chosen));
         }
     }
 
     private List<TopHits.Candidate> choose(Join join, Passes passes, int parent) throws IOException {
         Paging page = asked.page();
-        budget.spendOnDetails((long) STEPS_PER_CHILD * (weight + page.sort().size()) * (join.endOf(parent) - join.startOf(parent)));
+        budget.spendOnDetails(
+                (long) STEPS_PER_CHILD * (weight + page.sort().size()) * (join.endOf(parent) - join.startOf(parent)));
         TopHits top = new TopHits(sorting, page, budget);
         top.enter(join.children(), null);
         new Stretches(window, join.children().maxDoc(), children -> {
-            Matcher matcher = passes.at(children);
-            matcher.retain(children);
-            int[] docs = children.docs();
-            float[] scores = new float[children.size()];
-            total += scores.length;
-            if (page.scored() && scores.length > 0) {
-                matcher.score(children, scores);
-            }
-            for (float score : scores) {
-                bestScore = Math.max(bestScore, score);
-            }
-            if (page.top() > 0) {
-                top.collect(docs, scores, scores.length);
-            }
-        }).addAcross(join, true, new int[] {parent}, 1).flush();
+                    Matcher matcher = passes.at(children);
+                    matcher.retain(children);
+                    int[] docs = children.docs();
+                    float[] scores = new float[children.size()];
+                    total += scores.length;
+                    if (page.scored() && scores.length > 0) {
+                        matcher.score(children, scores);
+                    }
+                    for (float score : scores) {
+                        bestScore = Math.max(bestScore, score);
+                    }
+                    if (page.top() > 0) {
+                        top.collect(docs, scores, scores.length);
+                    }
+                })
+                .addAcross(join, true, new int[] {parent}, 1)
+                .flush();
         return top.inOrder().stream().skip(page.from()).toList();
     }
 
     private RawValue write(List<TopHits.Candidate> chosen) throws IOException {
         Paging page = asked.page();
         budget.spendOnDetails((long) STEPS_PER_HIT * chosen.size());
-        List<SearchHit> hits = detailer.add(0, chosen, new HitFetcher(index, page, asked.fetch(), budget).fetch(chosen));
+        List<SearchHit> hits =
+                detailer.add(0, chosen, new HitFetcher(index, page, asked.fetch(), budget).fetch(chosen));
         ObjectNode json = Json.object();
         ObjectNode list = json.putObject("hits");
         list.putObject("total").put("value", total).put("relation", "eq");
-        list.put("max_score", total > 0 && page.top() > 0 && (page.sort().isEmpty() || page.trackScores()) ? Float.valueOf(bestScore) : null);
+        list.put(
+                "max_score",
+                total > 0 && page.top() > 0 && (page.sort().isEmpty() || page.trackScores())
+                        ? Float.valueOf(bestScore)
+                        : null);
         ArrayNode listed = list.putArray("hits");
         // The fetcher has counted these hits.
         HitWriter writer = new HitWriter(bytes -> {});

@@ -1,6 +1,5 @@
 package dev.shardlog.index.details;
 
-import dev.shardlog.query.queries.Nested;
 import dev.shardlog.index.analysis.WordGraph;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.queries.Patterns;
@@ -17,6 +16,7 @@ import dev.shardlog.query.queries.Fuzziness;
 import dev.shardlog.query.queries.Fuzzy;
 import dev.shardlog.query.queries.Match;
 import dev.shardlog.query.queries.MatchPhrase;
+import dev.shardlog.query.queries.Nested;
 import dev.shardlog.query.queries.PatternMatch;
 import dev.shardlog.query.queries.PhrasePrefix;
 import dev.shardlog.query.queries.Query;
@@ -82,7 +82,7 @@ final class SoughtWords {
                         .toList());
             case DisMax any -> addAll(any.queries());
             case Nested nested -> add(nested.query());
-case Boost boosted -> add(boosted.query());
+            case Boost boosted -> add(boosted.query());
             case ConstantScore constant -> add(constant.query());
             case FunctionScore functions -> add(functions.query());
             case Match match -> addWords(match, false);

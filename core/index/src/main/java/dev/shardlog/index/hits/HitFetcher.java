@@ -1,26 +1,27 @@
 package dev.shardlog.index.hits;
 
-import dev.shardlog.runtime.Invariants;
-import dev.shardlog.index.matching.Join;
-import dev.shardlog.documents.values.Json;
-import dev.shardlog.documents.mapping.Mapping;
-import tools.jackson.databind.node.ObjectNode;
-import dev.shardlog.index.matching.SearchedSegment;
 import static java.util.Objects.requireNonNullElse;
+
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.columns.SegmentDocuments;
 import dev.shardlog.index.matching.Budget;
+import dev.shardlog.index.matching.Join;
+import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.query.hits.FetchOptions;
 import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Invariants;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The fetch phase on an indexer: reads the documents of the hits that have been chosen. */
 public final class HitFetcher {
@@ -30,11 +31,12 @@ public final class HitFetcher {
     private static final int KEY_BYTES = 64;
 
     private final String index;
-private final Paging page;
+    private final Paging page;
     private final FetchOptions fetch;
     private final Budget budget;
 
-    public HitFetcher(String index, Paging page, FetchOptions fetch, Budget budget) { this.index = index;
+    public HitFetcher(String index, Paging page, FetchOptions fetch, Budget budget) {
+        this.index = index;
         this.page = page;
         this.fetch = fetch;
         this.budget = budget;
@@ -57,8 +59,10 @@ private final Paging page;
         Document whole = filter == null ? documents.withoutSource(hit.doc()) : documents.read(hit.doc());
         byte[] source = filter == null ? whole.source() : budget.filtering.apply(filter, whole.source());
         String path = hit.segment().path();
-if (!path.isEmpty() && filter != null) { source = Json.write(requireNonNullElse(Json.read(source).get(path), Json.object())); }
-List<Key> keys = List.copyOf(hit.keys().subList(0, page.sort().size()));
+        if (!path.isEmpty() && filter != null) {
+            source = Json.write(requireNonNullElse(Json.read(source).get(path), Json.object()));
+        }
+        List<Key> keys = List.copyOf(hit.keys().subList(0, page.sort().size()));
         if (page.collapse() != null) {
             keys = Stream.concat(keys.stream(), Stream.of(hit.keys().getLast())).toList();
         }
@@ -66,22 +70,32 @@ List<Key> keys = List.copyOf(hit.keys().subList(0, page.sort().size()));
         for (Key key : keys) {
             bytes += KEY_BYTES + key.termBytes();
         }
-        String place = path.isEmpty() ? null : Json.object().set("_nested", placeOf(hit.segment(), hit.doc(), null)).toString();
-budget.keep(bytes + (place == null ? 0 : 2L * place.length()));
-return new SearchHit(hit.score(), keys, new Document(whole.id(), whole.version(), whole.seqNo(), source), place); }
+        String place = path.isEmpty()
+                ? null
+                : Json.object()
+                        .set("_nested", placeOf(hit.segment(), hit.doc(), null))
+                        .toString();
+        budget.keep(bytes + (place == null ? 0 : 2L * place.length()));
+        return new SearchHit(
+                hit.score(), keys, new Document(whole.id(), whole.version(), whole.seqNo(), source), place);
+    }
 
-/** Where a nested object lies in its document, from the outermost path in. */
-private ObjectNode placeOf(SearchedSegment segment, int child, @Nullable ObjectNode inner) throws IOException {
- String outer = segment.path();
- Join join = null;
- while (join == null) {
-  Invariants.require(!outer.isEmpty(), "a nested object lies within a document");
-  outer = Mapping.parentOf(outer);
-  join = Join.above(segment, index, outer);
- }
- int parent = join.parentOf(child);
- ObjectNode place = Json.object().put("field", segment.path().substring(outer.isEmpty() ? 0 : outer.length() + 1)).put("offset", child - join.startOf(parent));
- if (inner != null) { place.set("_nested", inner); }
- return outer.isEmpty() ? place : placeOf(join.parents(), parent, place);
-}
+    /** Where a nested object lies in its document, from the outermost path in. */
+    private ObjectNode placeOf(SearchedSegment segment, int child, @Nullable ObjectNode inner) throws IOException {
+        String outer = segment.path();
+        Join join = null;
+        while (join == null) {
+            Invariants.require(!outer.isEmpty(), "a nested object lies within a document");
+            outer = Mapping.parentOf(outer);
+            join = Join.above(segment, index, outer);
+        }
+        int parent = join.parentOf(child);
+        ObjectNode place = Json.object()
+                .put("field", segment.path().substring(outer.isEmpty() ? 0 : outer.length() + 1))
+                .put("offset", child - join.startOf(parent));
+        if (inner != null) {
+            place.set("_nested", inner);
+        }
+        return outer.isEmpty() ? place : placeOf(join.parents(), parent, place);
+    }
 }

@@ -40,9 +40,12 @@ interface Level {
     }
 
     /** @param matcher bounds the scores, if it is known */
-    static Level of(SortOrder order, Sorting sorting, SearchedSegment segment, @Nullable Matcher matcher) throws IOException {
-String index = sorting.index();
-if (order.nested() != null) { return new NestedLevel(order, order.nested(), sorting, segment); }
+    static Level of(SortOrder order, Sorting sorting, SearchedSegment segment, @Nullable Matcher matcher)
+            throws IOException {
+        String index = sorting.index();
+        if (order.nested() != null) {
+            return new NestedLevel(order, order.nested(), sorting, segment);
+        }
         return switch (order.by()) {
             case SCORE -> ofScores(matcher);
             case ID -> ofIds(segment);

@@ -1,25 +1,26 @@
 package dev.shardlog.index.hits;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.shardlog.index.matching.Clause;
-import java.util.Collections;
-import dev.shardlog.index.columns.Entries;
 import dev.shardlog.documents.values.FieldType;
-import java.io.IOException;
-import org.apache.lucene.internal.hppc.IntArrayList;
+import dev.shardlog.documents.values.Values;
+import dev.shardlog.index.columns.Entries;
+import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.Join;
-import dev.shardlog.query.model.Key;
-import java.util.List;
-import org.apache.lucene.internal.hppc.LongArrayList;
-import dev.shardlog.query.model.NestedSort;
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.index.matching.Passes;
 import dev.shardlog.index.matching.SearchedSegment;
-import dev.shardlog.query.model.SortOrder;
 import dev.shardlog.index.matching.Stretches;
-import dev.shardlog.documents.values.Values;
 import dev.shardlog.index.matching.Window;
+import dev.shardlog.query.model.Key;
+import dev.shardlog.query.model.NestedSort;
+import dev.shardlog.query.model.SortOrder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.internal.hppc.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
 /** Sorts by the values of nested objects, with the ranks that those objects would have themselves. */
 final class NestedLevel implements Level {
     private final SortOrder order;
@@ -27,6 +28,7 @@ final class NestedLevel implements Level {
     private final Window window = new Window();
     /** Null if no object of the segment counts. */
     private final @Nullable Join join;
+
     private final @Nullable Passes filter;
     private final FieldReader values;
     private final Level own;
@@ -34,6 +36,7 @@ final class NestedLevel implements Level {
 
     /** While ranking: the place of the parent in hand, how many of its children have counted, and their ranks. */
     private int place;
+
     private int children;
     private int lastChild;
     private final LongArrayList found = new LongArrayList();
@@ -48,7 +51,9 @@ final class NestedLevel implements Level {
         this.filter = links == null || clause == null ? null : Passes.of(clause, links.children());
         this.join = clause != null && filter == null ? null : links;
         this.values = FieldReader.of(links == null ? segment : links.children(), sorting.index(), order.column(), null);
-        this.own = order.column().hasTerms() ? new TermLevel(values.column(), order) : new NumberLevel(values, order.greatest(), order.missing());
+        this.own = order.column().hasTerms()
+                ? new TermLevel(values.column(), order)
+                : new NumberLevel(values, order.greatest(), order.missing());
         this.missing = own.rankOf(Key.of(order.missing()));
     }
 
@@ -63,11 +68,13 @@ final class NestedLevel implements Level {
         children = 0;
         lastChild = -1;
         new Stretches(window, links.children().maxDoc(), asked -> {
-            if (filter != null) {
-                filter.at(asked).retain(asked);
-            }
-            values.read(asked.docs(), asked.size(), entries -> take(links, entries, docs, ranks));
-        }).addAcross(links, true, docs, count).flush();
+                    if (filter != null) {
+                        filter.at(asked).retain(asked);
+                    }
+                    values.read(asked.docs(), asked.size(), entries -> take(links, entries, docs, ranks));
+                })
+                .addAcross(links, true, docs, count)
+                .flush();
         finish(ranks);
     }
 
@@ -107,7 +114,6 @@ final class NestedLevel implements Level {
             }
             case SUM -> share(all, count, 1);
             case AVG -> share(all, count, count);
-            
         };
     }
 
@@ -126,10 +132,14 @@ final class NestedLevel implements Level {
     }
 
     @Override
-    public long rankOf(Key key) throws IOException { return own.rankOf(key); }
+    public long rankOf(Key key) throws IOException {
+        return own.rankOf(key);
+    }
 
     @Override
-    public boolean isExact(long rank) { return own.isExact(rank); }
+    public boolean isExact(long rank) {
+        return own.isExact(rank);
+    }
 
     @Override
     public Key keyOf(int doc, float score) throws IOException {
@@ -142,7 +152,8 @@ final class NestedLevel implements Level {
         for (int child : Arrays.stream(those.toArray()).distinct().toArray()) {
             keys.add(own.keyOf(child, score));
         }
-        return keys.isEmpty() ? Key.of(order.column().hasTerms() ? order.missing() : rank[0])
+        return keys.isEmpty()
+                ? Key.of(order.column().hasTerms() ? order.missing() : rank[0])
                 : order.greatest() ? Collections.max(keys) : Collections.min(keys);
     }
 

@@ -2,6 +2,7 @@ package dev.shardlog.index.hits;
 
 import dev.shardlog.index.matching.Clause;
 import java.util.Map;
+
 /**
  * What the sorts of a search need in one index.
  *

@@ -253,7 +253,8 @@ public final class TopHits implements HitCollector {
             int doc = ties.docs[i];
             if (hashes[i] > limit
                     || (hashes[i] == limit
-                            && last.precedes(sorting.index(),
+                            && last.precedes(
+                                    sorting.index(),
                                     requireNonNull(segment).leaf().documents().id(doc)))) {
                 place = DocSet.gallop(all.docs, place, all.size, doc);
                 kept.set(place);
@@ -357,8 +358,8 @@ public final class TopHits implements HitCollector {
             }
         }
         // The nested objects of one document go by their place in it.
-int order = TieOrder.compare(idOf(one), idOf(other));
-return order != 0 ? order : Integer.compare(one.doc(), other.doc());
+        int order = TieOrder.compare(idOf(one), idOf(other));
+        return order != 0 ? order : Integer.compare(one.doc(), other.doc());
     }
 
     private static String idOf(Candidate hit) {

@@ -1,15 +1,17 @@
 package dev.shardlog.index.matching;
 
-import dev.shardlog.index.columns.ChildSpace;
-import dev.shardlog.documents.writes.Document;
-import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.NestedObjects;
+import dev.shardlog.index.columns.ChildSpace;
+import dev.shardlog.index.columns.SegmentDocuments;
+import dev.shardlog.index.store.Schema;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.util.RawValue;
-import dev.shardlog.index.store.Schema;
-import dev.shardlog.index.columns.SegmentDocuments;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** Reads each nested object at one path as its document, with a source that has that object alone, under the path as one name. */
 final class ChildDocuments implements SegmentDocuments {
     private record Read(int root, Document document) {}
@@ -37,7 +39,8 @@ final class ChildDocuments implements SegmentDocuments {
             last = read;
         }
         Document whole = read.document();
-        byte[] own = NestedObjects.child(whole.source(), path, child - space.childOf(root, Schema.scoped(index, path), 0));
+        byte[] own =
+                NestedObjects.child(whole.source(), path, child - space.childOf(root, Schema.scoped(index, path), 0));
         byte[] source = Json.write(Json.object().putRawValue(path, new RawValue(new String(own, UTF_8))));
         return new Document(whole.id(), whole.version(), whole.seqNo(), source);
     }

@@ -1,8 +1,9 @@
 package dev.shardlog.index.matching;
 
-import org.apache.lucene.util.ArrayUtil;
 import java.io.IOException;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
+
 /** Runs an {@link Enclosed}. */
 public record EnclosedClause(String index, String path, Clause parents) implements Clause {
     @Override
@@ -28,13 +29,19 @@ public record EnclosedClause(String index, String path, Clause parents) implemen
         }
 
         @Override
-        public Effort effort() { return Effort.LUCENE; }
+        public Effort effort() {
+            return Effort.LUCENE;
+        }
 
         @Override
-        public long cost(long enough) { return join.children().maxDoc(); }
+        public long cost(long enough) {
+            return join.children().maxDoc();
+        }
 
         @Override
-        public int next(int doc) { return doc; }
+        public int next(int doc) {
+            return doc;
+        }
 
         @Override
         public void addTo(Window window) throws IOException {
@@ -47,15 +54,17 @@ public record EnclosedClause(String index, String path, Clause parents) implemen
         public void retain(Window window) throws IOException {
             Window found = window.spare();
             new Stretches(found.spare(), join.parents().maxDoc(), asked -> {
-                passes.at(asked).retain(asked);
-                int[] docs = asked.docs();
-                for (int i = 0; i < asked.size(); i++) {
-                    int end = Math.min(found.end(), join.endOf(docs[i]));
-                    for (int child = Math.max(found.base(), join.startOf(docs[i])); child < end; child++) {
-                        found.add(child);
-                    }
-                }
-            }).addAcross(join, false, window.docs(), window.size()).flush();
+                        passes.at(asked).retain(asked);
+                        int[] docs = asked.docs();
+                        for (int i = 0; i < asked.size(); i++) {
+                            int end = Math.min(found.end(), join.endOf(docs[i]));
+                            for (int child = Math.max(found.base(), join.startOf(docs[i])); child < end; child++) {
+                                found.add(child);
+                            }
+                        }
+                    })
+                    .addAcross(join, false, window.docs(), window.size())
+                    .flush();
             window.retain(found);
         }
 
@@ -64,20 +73,24 @@ public record EnclosedClause(String index, String path, Clause parents) implemen
             int[] children = matches.docs();
             place = 0;
             new Stretches(matches.spare(), join.parents().maxDoc(), asked -> {
-                Matcher matcher = passes.at(asked);
-                matcher.retain(asked);
-                int[] docs = asked.docs();
-                parentScores = ArrayUtil.grow(parentScores, asked.size());
-                matcher.score(asked, parentScores);
-                for (int i = 0; i < asked.size(); i++) {
-                    while (place < matches.size() && join.parentOf(children[place]) == docs[i]) {
-                        scores[place++] = parentScores[i];
-                    }
-                }
-            }).addAcross(join, false, children, matches.size()).flush();
+                        Matcher matcher = passes.at(asked);
+                        matcher.retain(asked);
+                        int[] docs = asked.docs();
+                        parentScores = ArrayUtil.grow(parentScores, asked.size());
+                        matcher.score(asked, parentScores);
+                        for (int i = 0; i < asked.size(); i++) {
+                            while (place < matches.size() && join.parentOf(children[place]) == docs[i]) {
+                                scores[place++] = parentScores[i];
+                            }
+                        }
+                    })
+                    .addAcross(join, false, children, matches.size())
+                    .flush();
         }
 
         @Override
-        public float bestScore() throws IOException { return passes.any().bestScore(); }
+        public float bestScore() throws IOException {
+            return passes.any().bestScore();
+        }
     }
 }

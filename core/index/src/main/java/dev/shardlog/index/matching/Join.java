@@ -1,18 +1,20 @@
 package dev.shardlog.index.matching;
 
-import java.util.Arrays;
-import dev.shardlog.index.columns.ChildSpace;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.index.DocValues;
-import java.io.IOException;
-import org.apache.lucene.index.LeafReader;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.shardlog.documents.writes.NestedObjects;
-import org.jspecify.annotations.Nullable;
+import dev.shardlog.index.columns.ChildSpace;
+import dev.shardlog.index.store.Schema;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
-import dev.shardlog.index.store.Schema;
 import org.apache.lucene.index.Term;
-import static java.util.Objects.requireNonNullElse;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Which objects at a nested path, the <b>children</b>, lie within which of a segment's documents or outer objects, the <b>parents</b>.
  * A parent's children follow each other, and come after those of earlier parents. Any thread may call.
@@ -25,7 +27,9 @@ public final class Join {
 
     /** @param starts for each parent and one more; with no children, those of the next */
     private record Links(int[] starts, char[] counts, int[] parents, int mostChildren) {
-        long bytes() { return 6L * starts.length + 4L * parents.length; }
+        long bytes() {
+            return 6L * starts.length + 4L * parents.length;
+        }
     }
 
     private final SearchedSegment parents;
@@ -42,9 +46,18 @@ public final class Join {
     public static @Nullable Join of(SearchedSegment parents, String index, String path) throws IOException {
         String field = Schema.scoped(index, path);
         String countField = Schema.descendantsOf(field, parents.path());
-        SearchedSegment children = NestedObjects.liesWithin(path, parents.path()) && parents.mayHave(countField) ? parents.at(index, path) : null;
-        return children == null ? null : new Join(parents, children,
-                parents.cached(new CacheKey(countField), () -> load(parents.reader(), countField, children.reader(), field), Links::bytes));
+        SearchedSegment children = NestedObjects.liesWithin(path, parents.path()) && parents.mayHave(countField)
+                ? parents.at(index, path)
+                : null;
+        return children == null
+                ? null
+                : new Join(
+                        parents,
+                        children,
+                        parents.cached(
+                                new CacheKey(countField),
+                                () -> load(parents.reader(), countField, children.reader(), field),
+                                Links::bytes));
     }
 
     /** The same from the other end. */
@@ -53,13 +66,15 @@ public final class Join {
         return parents == null ? null : of(parents, index, children.path());
     }
 
-    private static Links load(LeafReader parents, String countField, LeafReader children, String path) throws IOException {
+    private static Links load(LeafReader parents, String countField, LeafReader children, String path)
+            throws IOException {
         int[] starts = new int[parents.maxDoc() + 1];
         char[] counts = new char[parents.maxDoc()];
         int[] parentOf = new int[children.maxDoc()];
         Arrays.fill(parentOf, NONE);
         NumericDocValues stored = DocValues.getNumeric(parents, countField);
-        DocIdSetIterator members = requireNonNullElse(children.postings(new Term(ChildSpace.PATH, path), PostingsEnum.NONE), DocIdSetIterator.empty());
+        DocIdSetIterator members = requireNonNullElse(
+                children.postings(new Term(ChildSpace.PATH, path), PostingsEnum.NONE), DocIdSetIterator.empty());
         int most = 0;
         int child = members.nextDoc();
         for (int parent = 0; parent < counts.length; parent++) {
@@ -74,17 +89,29 @@ public final class Join {
         return new Links(starts, counts, parentOf, most);
     }
 
-    public SearchedSegment parents() { return parents; }
+    public SearchedSegment parents() {
+        return parents;
+    }
 
-    public SearchedSegment children() { return children; }
+    public SearchedSegment children() {
+        return children;
+    }
 
     /** Its first child. It may be asked for the number after the last parent. */
-    public int startOf(int parent) { return links.starts[parent]; }
+    public int startOf(int parent) {
+        return links.starts[parent];
+    }
 
-    public int endOf(int parent) { return links.starts[parent] + links.counts[parent]; }
+    public int endOf(int parent) {
+        return links.starts[parent] + links.counts[parent];
+    }
 
-    public int parentOf(int child) { return links.parents[child]; }
+    public int parentOf(int child) {
+        return links.parents[child];
+    }
 
     /** Of one parent. */
-    public int mostChildren() { return links.mostChildren; }
+    public int mostChildren() {
+        return links.mostChildren;
+    }
 }

@@ -1,12 +1,14 @@
 package dev.shardlog.index.matching;
 
-import org.apache.lucene.util.ArrayUtil;
-import java.util.Arrays;
-import dev.shardlog.index.columns.DocSet;
-import java.io.IOException;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+
+import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.query.queries.Nested;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Runs a {@link Nested}. It asks only about the children of the parents that it is asked about.
  *
@@ -29,6 +31,7 @@ public record NestedClause(String index, String path, Clause children, Nested.Sc
         private float[] childScores = new float[0];
         /** While scoring: the place of the parent in hand, and the figures of its children so far. */
         private int place;
+
         private int matching;
         private double joined;
 
@@ -43,7 +46,9 @@ public record NestedClause(String index, String path, Clause children, Nested.Sc
         }
 
         @Override
-        public long cost(long enough) throws IOException { return passes.any().cost(enough); }
+        public long cost(long enough) throws IOException {
+            return passes.any().cost(enough);
+        }
 
         @Override
         public int next(int doc) {
@@ -56,7 +61,8 @@ public record NestedClause(String index, String path, Clause children, Nested.Sc
             int from = join.startOf(window.base());
             int to = join.startOf(window.end());
             for (int child = from; child < to; ) {
-                Window found = Stretches.around(window.spare(), child, join.children().maxDoc());
+                Window found =
+                        Stretches.around(window.spare(), child, join.children().maxDoc());
                 passes.at(found).addTo(found);
                 addParents(found, from, to, window);
                 child = found.end();
@@ -83,9 +89,11 @@ public record NestedClause(String index, String path, Clause children, Nested.Sc
                 addTo(found);
             } else {
                 new Stretches(found.spare(), join.children().maxDoc(), asked -> {
-                    passes.at(asked).retain(asked);
-                    addParents(asked, 0, asked.end(), found);
-                }).addAcross(join, true, window.docs(), window.size()).flush();
+                            passes.at(asked).retain(asked);
+                            addParents(asked, 0, asked.end(), found);
+                        })
+                        .addAcross(join, true, window.docs(), window.size())
+                        .flush();
             }
             window.retain(found);
         }
@@ -100,30 +108,34 @@ public record NestedClause(String index, String path, Clause children, Nested.Sc
             place = 0;
             matching = 0;
             new Stretches(matches.spare(), join.children().maxDoc(), asked -> {
-                Matcher matcher = passes.at(asked);
-                matcher.retain(asked);
-                int[] docs = asked.docs();
-                int size = asked.size();
-                if (size > 0) {
-                    childScores = ArrayUtil.grow(childScores, size);
-                    matcher.score(asked, childScores);
-                }
-                for (int i = 0; i < size; i++) {
-                    for (int parent = join.parentOf(docs[i]); parents[place] != parent; place++) {
-                        matching = 0;
-                    }
-                    scores[place] = take(childScores[i]);
-                }
-            }).addAcross(join, true, parents, matches.size()).flush();
+                        Matcher matcher = passes.at(asked);
+                        matcher.retain(asked);
+                        int[] docs = asked.docs();
+                        int size = asked.size();
+                        if (size > 0) {
+                            childScores = ArrayUtil.grow(childScores, size);
+                            matcher.score(asked, childScores);
+                        }
+                        for (int i = 0; i < size; i++) {
+                            for (int parent = join.parentOf(docs[i]); parents[place] != parent; place++) {
+                                matching = 0;
+                            }
+                            scores[place] = take(childScores[i]);
+                        }
+                    })
+                    .addAcross(join, true, parents, matches.size())
+                    .flush();
         }
 
         /** The parent's score, with one more child. */
         private float take(float score) {
-            joined = matching++ == 0 ? score : switch (scoring) {
-                case MAX -> Math.max(joined, score);
-                case MIN -> Math.min(joined, score);
-                case AVG, SUM, NONE -> joined + score;
-            };
+            joined = matching++ == 0
+                    ? score
+                    : switch (scoring) {
+                        case MAX -> Math.max(joined, score);
+                        case MIN -> Math.min(joined, score);
+                        case AVG, SUM, NONE -> joined + score;
+                    };
             return (float) (scoring == Nested.Scoring.AVG ? joined / matching : joined);
         }
 

@@ -1,9 +1,11 @@
 package dev.shardlog.index.matching;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.index.columns.DocSet;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * A clause's matchers on the far side of a {@link Join}. A matcher only goes forward, but one window on the near side spans several
  * {@link Stretches} here, and may be asked about again. So it keeps a few, and takes the one that is nearest behind.
@@ -30,7 +32,9 @@ public final class Passes {
     }
 
     /** For questions that hold for the whole segment. */
-    Matcher any() { return requireNonNull(matchers[0]); }
+    Matcher any() {
+        return requireNonNull(matchers[0]);
+    }
 
     /** One that can be asked about a window. */
     public Matcher at(Window window) throws IOException {

@@ -1,7 +1,5 @@
 package dev.shardlog.index.matching;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.shardlog.index.columns.BuiltValues;
 import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.columns.ColumnReader;
@@ -9,6 +7,8 @@ import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.columns.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.apache.lucene.index.FieldInfo;
@@ -40,15 +40,20 @@ public final class SearchedSegment {
 
     private final View.Leaf leaf;
     private final int place;
-private final SearchedSegment root;
-private final String path;
+    private final SearchedSegment root;
+    private final String path;
     private final SegmentCache cache;
     private final SegmentCache.Slot slot;
 
     /** @param place among the segments of the search */
-    public SearchedSegment(View.Leaf leaf, int place, SegmentCache cache) { this(leaf, place, cache, null, ""); }
+    public SearchedSegment(View.Leaf leaf, int place, SegmentCache cache) {
+        this(leaf, place, cache, null, "");
+    }
 
-private SearchedSegment(View.Leaf leaf, int place, SegmentCache cache, @Nullable SearchedSegment root, String path) { this.root = root == null ? this : root; this.path = path;
+    private SearchedSegment(
+            View.Leaf leaf, int place, SegmentCache cache, @Nullable SearchedSegment root, String path) {
+        this.root = root == null ? this : root;
+        this.path = path;
         this.leaf = leaf;
         this.place = place;
         this.cache = cache;
@@ -60,25 +65,32 @@ private SearchedSegment(View.Leaf leaf, int place, SegmentCache cache, @Nullable
     }
 
     /** The nested path whose objects it stands for. Empty for documents. */
-public String path() { return path; }
+    public String path() {
+        return path;
+    }
 
-/** The same segment's objects at a nested path, or its documents if that is empty. Null if it has none. It may hold others too. */
-public @Nullable SearchedSegment at(String index, String other) {
- if (other.isEmpty()) { return root; }
- View.Leaf children = root.leaf.childrenAt(other, space -> new ChildDocuments(root.leaf.documents(), space, index, other));
- return children == null ? null : new SearchedSegment(children, place, cache, root, other);
-}
+    /** The same segment's objects at a nested path, or its documents if that is empty. Null if it has none. It may hold others too. */
+    public @Nullable SearchedSegment at(String index, String other) {
+        if (other.isEmpty()) {
+            return root;
+        }
+        View.Leaf children =
+                root.leaf.childrenAt(other, space -> new ChildDocuments(root.leaf.documents(), space, index, other));
+        return children == null ? null : new SearchedSegment(children, place, cache, root, other);
+    }
 
-/** These and all that have their nested objects, for counting terms. */
-public static List<SearchedSegment> withChildren(List<SearchedSegment> segments) {
- List<SearchedSegment> all = new ArrayList<>(segments);
- for (SearchedSegment segment : segments) {
-  for (View.Leaf children : segment.leaf.children()) { all.add(new SearchedSegment(children, all.size(), segment.cache)); }
- }
- return all;
-}
+    /** These and all that have their nested objects, for counting terms. */
+    public static List<SearchedSegment> withChildren(List<SearchedSegment> segments) {
+        List<SearchedSegment> all = new ArrayList<>(segments);
+        for (SearchedSegment segment : segments) {
+            for (View.Leaf children : segment.leaf.children()) {
+                all.add(new SearchedSegment(children, all.size(), segment.cache));
+            }
+        }
+        return all;
+    }
 
-public int place() {
+    public int place() {
         return place;
     }
 

@@ -1,7 +1,8 @@
 package dev.shardlog.index.matching;
 
-import org.apache.lucene.util.IOConsumer;
 import java.io.IOException;
+import org.apache.lucene.util.IOConsumer;
+
 /**
  * Gathers rising documents of a segment into windows, and hands each on when it is complete. The windows are always cut at the same
  * places, so that a matcher which is asked by way of a {@link Join} never sees two that overlap in part.

@@ -1,18 +1,14 @@
 package dev.shardlog.index.queries;
 
-import dev.shardlog.query.queries.Enclosed;
-import dev.shardlog.index.matching.EnclosedClause;
-import java.util.HashMap;
-import java.util.Map;
-import dev.shardlog.query.queries.Nested;
-import dev.shardlog.index.matching.NestedClause;
-import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.columns.Ranges;
+import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.ConstantClause;
 import dev.shardlog.index.matching.DisMaxClause;
+import dev.shardlog.index.matching.EnclosedClause;
 import dev.shardlog.index.matching.LuceneClause;
+import dev.shardlog.index.matching.NestedClause;
 import dev.shardlog.index.matching.TermClause;
 import dev.shardlog.index.matching.ValueClause;
 import dev.shardlog.index.matching.Wanted;
@@ -24,6 +20,7 @@ import dev.shardlog.query.queries.BoolPrefix;
 import dev.shardlog.query.queries.Boost;
 import dev.shardlog.query.queries.ConstantScore;
 import dev.shardlog.query.queries.DisMax;
+import dev.shardlog.query.queries.Enclosed;
 import dev.shardlog.query.queries.Exists;
 import dev.shardlog.query.queries.FunctionScore;
 import dev.shardlog.query.queries.Fuzzy;
@@ -32,6 +29,7 @@ import dev.shardlog.query.queries.Match;
 import dev.shardlog.query.queries.MatchAll;
 import dev.shardlog.query.queries.MatchNone;
 import dev.shardlog.query.queries.MatchPhrase;
+import dev.shardlog.query.queries.Nested;
 import dev.shardlog.query.queries.NumberRange;
 import dev.shardlog.query.queries.Numbers;
 import dev.shardlog.query.queries.PatternMatch;
@@ -47,7 +45,9 @@ import dev.shardlog.query.queries.Terms;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.util.Accountable;
@@ -100,8 +100,8 @@ public final class Translator {
             case Exists(String path) -> constant(ExistsTranslator.translate(this, scoped(path)), scored);
             case Fuzzy fuzzy -> FuzzyTranslator.translate(this, fuzzy.path(), fuzzy.term(), fuzzy.fuzziness(), scored);
             case Ids ids -> constant(new EnclosedClause(index, "", TermsTranslator.translate(this, ids)), scored);
-case Nested nested -> nested(nested, scored ? nested.scoring() : Nested.Scoring.NONE);
-case Enclosed(String path, Query outer) -> new EnclosedClause(index, path, translate(outer, scored));
+            case Nested nested -> nested(nested, scored ? nested.scoring() : Nested.Scoring.NONE);
+            case Enclosed(String path, Query outer) -> new EnclosedClause(index, path, translate(outer, scored));
             case Match match -> MatchTranslator.translate(this, match, false, scored);
             case BoolPrefix(Match match) ->
                 MatchTranslator.translate(this, match, Analyzers.endsInWord(match.analysis(), match.text()), scored);
@@ -126,19 +126,22 @@ case Enclosed(String path, Query outer) -> new EnclosedClause(index, path, trans
     }
 
     private Clause nested(Nested nested, Nested.Scoring scoring) throws IOException {
- return new NestedClause(index, nested.path(), translate(nested.query(), scoring != Nested.Scoring.NONE), scoring);
-}
+        return new NestedClause(
+                index, nested.path(), translate(nested.query(), scoring != Nested.Scoring.NONE), scoring);
+    }
 
-/** What sorts need in this index, given the filters of the nested ones. */
-public Sorting sorting(Map<String, Query> filters) throws IOException {
- Map<String, Clause> clauses = new HashMap<>();
- for (Map.Entry<String, Query> filter : filters.entrySet()) {
-  if (!(filter.getValue() instanceof MatchAll)) { clauses.put(filter.getKey(), fresh().translate(filter.getValue(), false)); }
- }
- return new Sorting(index, clauses);
-}
+    /** What sorts need in this index, given the filters of the nested ones. */
+    public Sorting sorting(Map<String, Query> filters) throws IOException {
+        Map<String, Clause> clauses = new HashMap<>();
+        for (Map.Entry<String, Query> filter : filters.entrySet()) {
+            if (!(filter.getValue() instanceof MatchAll)) {
+                clauses.put(filter.getKey(), fresh().translate(filter.getValue(), false));
+            }
+        }
+        return new Sorting(index, clauses);
+    }
 
-/** Another for the same index, for queries that this one has counted against its limits already. */
+    /** Another for the same index, for queries that this one has counted against its limits already. */
     public Translator fresh() {
         return new Translator(index, vocabulary, budget, largestSegment);
     }

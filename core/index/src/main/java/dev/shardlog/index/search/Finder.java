@@ -52,12 +52,15 @@ public final class Finder {
             List<View> partitions, Search search, @Nullable Statistics statistics, Budget budget) throws IOException {
         List<SearchedSegment> segments = segmentsOf(partitions, search);
         List<SearchedSegment> counted = SearchedSegment.withChildren(segments);
-Scoring scoring = statistics == null
+        Scoring scoring = statistics == null
                 ? new Scoring(TermCounter.of(counted, search, budget), null)
                 : new Scoring(statistics, new TermCounter(counted, budget));
         HitFinder hits = new HitFinder(segments, search, workers, budget);
 
-        int largestSegment = 0; for (SearchedSegment segment : counted) { largestSegment = Math.max(largestSegment, segment.maxDoc()); }
+        int largestSegment = 0;
+        for (SearchedSegment segment : counted) {
+            largestSegment = Math.max(largestSegment, segment.maxDoc());
+        }
         List<IndexerMessages.Part> parts = new ArrayList<>();
         for (Search.Scope scope : search.scopes()) {
             Translator translator = new Translator(scope.index(), scoring, budget, largestSegment);

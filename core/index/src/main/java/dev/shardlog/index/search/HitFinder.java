@@ -1,9 +1,9 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.aggregations.Matches;
 import dev.shardlog.index.details.HitDetailer;
 import dev.shardlog.index.hits.HitFetcher;
+import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Clause;
@@ -38,7 +38,7 @@ final class HitFinder {
         Clause query = translator.translate(scope.query(), search.page().scored());
         Clause postFilter = scope.postFilter() == null ? null : translator.translate(scope.postFilter(), false);
         Sorting sorting = translator.sorting(scope.sortFilters());
-List<Sweep> shares = workers.run(
+        List<Sweep> shares = workers.run(
                 segments,
                 likelyWork(query),
                 () -> new Sweep(sorting, search, query, postFilter, budget),

@@ -1,8 +1,8 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.aggregations.Matches;
 import dev.shardlog.index.hits.HitCollector;
+import dev.shardlog.index.hits.Sorting;
 import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Clause;

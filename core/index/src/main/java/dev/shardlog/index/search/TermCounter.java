@@ -1,10 +1,10 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.query.hits.NestedHits;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.queries.Translator;
 import dev.shardlog.index.queries.Vocabulary;
+import dev.shardlog.query.hits.NestedHits;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.queries.Fuzziness;
@@ -39,8 +39,10 @@ final class TermCounter implements Vocabulary {
             for (Query filter : scope.unscored().toList()) {
                 translator.translate(filter, false);
             }
-            for (NestedHits list : scope.innerHits()) { translator.fresh().translate(list.query(), list.isScored()); }
-budget.endIndex();
+            for (NestedHits list : scope.innerHits()) {
+                translator.fresh().translate(list.query(), list.isScored());
+            }
+            budget.endIndex();
         }
         return survey.found;
     }

@@ -1,10 +1,10 @@
 package dev.shardlog.index.sources;
 
-import dev.shardlog.documents.writes.NestedObjects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.writes.Cut;
 import dev.shardlog.documents.writes.Document;
+import dev.shardlog.documents.writes.NestedObjects;
 import dev.shardlog.runtime.Bytes;
 import java.io.IOException;
 import java.util.Arrays;
@@ -96,11 +96,12 @@ public record Row(byte[] bytes) {
     }
 
     /** It has no more nested objects than this. */
-public int mostChildren() {
- return Math.min(NestedObjects.MOST, bytes[keyEnd()] == '"' ? textBytes() / 3 : NestedObjects.mostIn(skeleton()));
-}
+    public int mostChildren() {
+        return Math.min(
+                NestedObjects.MOST, bytes[keyEnd()] == '"' ? textBytes() / 3 : NestedObjects.mostIn(skeleton()));
+    }
 
-public boolean hasTextOf(Row other) {
+    public boolean hasTextOf(Row other) {
         return Arrays.equals(bytes, HASH, SHARD_AND_KEY, other.bytes, HASH, SHARD_AND_KEY);
     }
 

@@ -1,7 +1,7 @@
 package dev.shardlog.index.store;
 
-import dev.shardlog.documents.mapping.FieldOptions;
 import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.FieldOptions;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.writes.Cut;
@@ -28,9 +28,9 @@ final class BatchCost {
     private static final int HEAP_OF_VALUES = 4;
 
     /** For a nested object, apart from its values. */
-private static final long HEAP_OF_CHILD = 128;
+    private static final long HEAP_OF_CHILD = 128;
 
-/** Few analysers make more words of each character of real text. */
+    /** Few analysers make more words of each character of real text. */
     private static final int USUAL_GROWTH = 16;
 
     /** What is known of an index's documents without reading them. */
@@ -45,9 +45,9 @@ private static final long HEAP_OF_CHILD = 128;
 
         Shape(Mapping mapping) {
             for (Map.Entry<String, Field> entry : mapping.fields().entrySet()) {
-Field field = entry.getValue();
-int copies = mapping.definition().nests() ? copiesOf(mapping, entry.getKey()) : 1;
-int own = copies * Math.max(USUAL_WAYS, 1 + field.fields().size());
+                Field field = entry.getValue();
+                int copies = mapping.definition().nests() ? copiesOf(mapping, entry.getKey()) : 1;
+                int own = copies * Math.max(USUAL_WAYS, 1 + field.fields().size());
                 fieldsLeft += own;
                 ways = Math.max(ways, own);
                 analysers = Math.max(analysers, copies * analysersOf(field));
@@ -55,17 +55,18 @@ int own = copies * Math.max(USUAL_WAYS, 1 + field.fields().size());
         }
 
         /** In how many objects a value is indexed at most, or a nested object counted. */
-private static int copiesOf(Mapping mapping, String path) {
- int copies = 1;
- for (String outer = Mapping.parentOf(path); !outer.isEmpty(); outer = Mapping.parentOf(outer)) {
-  Field around = mapping.fields().get(outer);
-  FieldOptions.Nesting nesting = around == null ? null : around.options().nesting();
-  copies += nesting != null && (nesting.inParent() || nesting.inRoot() || mapping.isNested(path)) ? 1 : 0;
- }
- return copies;
-}
+        private static int copiesOf(Mapping mapping, String path) {
+            int copies = 1;
+            for (String outer = Mapping.parentOf(path); !outer.isEmpty(); outer = Mapping.parentOf(outer)) {
+                Field around = mapping.fields().get(outer);
+                FieldOptions.Nesting nesting =
+                        around == null ? null : around.options().nesting();
+                copies += nesting != null && (nesting.inParent() || nesting.inRoot() || mapping.isNested(path)) ? 1 : 0;
+            }
+            return copies;
+        }
 
-private static int analysersOf(Field field) {
+        private static int analysersOf(Field field) {
             int count = field.type() == FieldType.TEXT && field.indexed() ? 1 : 0;
             for (Field other : field.fields().values()) {
                 count += analysersOf(other);
@@ -123,7 +124,9 @@ private static int analysersOf(Field field) {
         fields += more;
         heapBytes +=
                 sourceBytes * shape.ways * HEAP_OF_VALUES + (long) row.textBytes() * shape.analysers * HEAP_OF_TEXT;
-if (mapping.definition().nests()) { heapBytes += HEAP_OF_CHILD * row.mostChildren(); }
+        if (mapping.definition().nests()) {
+            heapBytes += HEAP_OF_CHILD * row.mostChildren();
+        }
     }
 
     /**

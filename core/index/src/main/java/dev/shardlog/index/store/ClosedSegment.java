@@ -55,13 +55,15 @@ final class ClosedSegment implements Closeable {
     /** Reads only the count with which Lucene's file of them begins, since reading them is what fills the heap. */
     static int fieldsOf(SharedFiles files, Checkpoint.Part part) throws IOException {
         SegmentFolder folder = new SegmentFolder(files, part.id(), part.files());
-int fields = fieldsIn(folder);
-for (int number : folder.spaces()) { fields += fieldsIn(folder.space(number)); }
-return fields;
-}
+        int fields = fieldsIn(folder);
+        for (int number : folder.spaces()) {
+            fields += fieldsIn(folder.space(number));
+        }
+        return fields;
+    }
 
-private static int fieldsIn(SegmentFolder folder) throws IOException {
-int fields = 0;
+    private static int fieldsIn(SegmentFolder folder) throws IOException {
+        int fields = 0;
         for (SegmentCommitInfo commit : SegmentInfos.readLatestCommit(folder)) {
             SegmentInfo info = commit.info;
             try (Directory inner = info.getUseCompoundFile()

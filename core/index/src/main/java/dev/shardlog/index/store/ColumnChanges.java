@@ -25,13 +25,13 @@ final class ColumnChanges implements LiveValues.Sink {
     sealed interface Edit {
         String field();
 
-Target target();
+        Target target();
     }
 
     /** A document of a segment, or one of its children. */
-record Target(SegmentColumns segment, int doc) {}
+    record Target(SegmentColumns segment, int doc) {}
 
-private record Numbers(Target target, String field, long[] values) implements Edit {}
+    private record Numbers(Target target, String field, long[] values) implements Edit {}
 
     private record Keywords(Target target, String field, boolean indexed, List<String> terms) implements Edit {}
 
@@ -41,9 +41,9 @@ private record Numbers(Target target, String field, long[] values) implements Ed
     private final List<Value> values = new ArrayList<>();
     private final List<Edit> found = new ArrayList<>();
     private @Nullable Mapping compared;
-private @Nullable Target root;
-/** Null for a child that was not indexed, since its index had been deleted. */
-private @Nullable Target target;
+    private @Nullable Target root;
+    /** Null for a child that was not indexed, since its index had been deleted. */
+    private @Nullable Target target;
 
     /** @param hasRoom whether another column may be loaded */
     ColumnChanges(LiveColumns columns, BooleanSupplier hasRoom) {
@@ -61,17 +61,22 @@ private @Nullable Target target;
             throws IOException {
         found.clear();
         names.enter(mapping.index());
-        compared = mapping; root = new Target(segment, doc); target = root;
-        changes.tell(this); root = null; target = null;
+        compared = mapping;
+        root = new Target(segment, doc);
+        target = root;
+        changes.tell(this);
+        root = null;
+        target = null;
         List<Edit> edits = new ArrayList<>(found.size());
         for (Edit edit : found) {
             Target at = edit.target();
-if (!at.segment().isLoaded(edit.field()) && !hasRoom.getAsBoolean()) {
+            if (!at.segment().isLoaded(edit.field()) && !hasRoom.getAsBoolean()) {
                 return null;
             }
             boolean differs = switch (edit) {
                 case Numbers numbers -> columns.loadForNumbers(at.segment(), at.doc(), edit.field(), numbers.values());
-                case Keywords keywords -> columns.loadForKeywords(at.segment(), at.doc(), edit.field(), keywords.terms());
+                case Keywords keywords ->
+                    columns.loadForKeywords(at.segment(), at.doc(), edit.field(), keywords.terms());
             };
             if (differs) {
                 edits.add(edit);
@@ -80,7 +85,9 @@ if (!at.segment().isLoaded(edit.field()) && !hasRoom.getAsBoolean()) {
         return edits;
     }
 
-    void make(List<Edit> edits) throws IOException { for (Edit edit : edits) { Target at = edit.target();
+    void make(List<Edit> edits) throws IOException {
+        for (Edit edit : edits) {
+            Target at = edit.target();
             switch (edit) {
                 case Numbers numbers -> columns.setNumbers(at.segment(), at.doc(), edit.field(), numbers.values());
                 case Keywords keywords ->
@@ -102,14 +109,18 @@ if (!at.segment().isLoaded(edit.field()) && !hasRoom.getAsBoolean()) {
 
     @Override
     public void changed(String path, Field field) {
-        if (target != null) { write(path, field); } values.clear(); }
+        if (target != null) {
+            write(path, field);
+        }
+        values.clear();
+    }
 
-@Override
-public void enter(String path, int ordinal) {
- SegmentColumns.Children children = requireNonNull(root).segment().childrenAt(path);
- int child = children == null ? -1 : children.space().childOf(root.doc(), names.of(path), ordinal);
- target = children == null || child < 0 ? null : new Target(children.columns(), child);
-}
+    @Override
+    public void enter(String path, int ordinal) {
+        SegmentColumns.Children children = requireNonNull(root).segment().childrenAt(path);
+        int child = children == null ? -1 : children.space().childOf(root.doc(), names.of(path), ordinal);
+        target = children == null || child < 0 ? null : new Target(children.columns(), child);
+    }
 
     private void write(String path, Field field) {
         if (field.docValues() && field.type().isNumeric()) {
@@ -139,6 +150,9 @@ public void enter(String path, int ordinal) {
                 numbers[count++] = value.number;
             }
         }
-        found.add(new Numbers(requireNonNull(target), names.of(path), count == numbers.length ? numbers : Arrays.copyOf(numbers, count)));
+        found.add(new Numbers(
+                requireNonNull(target),
+                names.of(path),
+                count == numbers.length ? numbers : Arrays.copyOf(numbers, count)));
     }
 }

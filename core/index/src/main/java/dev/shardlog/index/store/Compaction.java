@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.index.FieldInfo;
 
 /**
  * A merge that frees heap. Each segment holds its own copy of what it knows of a field, and a merge leaves one, or none if the
@@ -27,7 +26,9 @@ record Compaction(List<TableSegment> segments, long freed, long written) {
         List<Candidate> all = new ArrayList<>();
         for (TableSegment segment : segments) {
             BitSet live = new BitSet();
-            for (String field : LiveFields.namesIn(segment)) { live.set(numbers.computeIfAbsent(field, first -> numbers.size())); }
+            for (String field : LiveFields.namesIn(segment)) {
+                live.set(numbers.computeIfAbsent(field, first -> numbers.size()));
+            }
             all.add(new Candidate(segment, live));
         }
         all.removeIf(candidate -> candidate.live().cardinality() > mostFields);

@@ -1,8 +1,5 @@
 package dev.shardlog.index.store;
 
-import dev.shardlog.index.columns.ChildSpace;
-import dev.shardlog.documents.writes.NestedObjects;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.mapping.Analysis;
@@ -10,7 +7,9 @@ import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.writes.Cut;
 import dev.shardlog.documents.writes.DocumentWalker;
+import dev.shardlog.documents.writes.NestedObjects;
 import dev.shardlog.documents.writes.Notes;
+import dev.shardlog.index.columns.ChildSpace;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.text.InvertedText;
 import dev.shardlog.query.model.TieOrder;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.lucene.document.Field.Store;
 import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.LongPoint;
@@ -58,7 +58,7 @@ final class Inverter implements DocumentWalker.Sink, Closeable {
     private final FieldNames names = new FieldNames();
     private final List<IndexableField> fields = new ArrayList<>();
     private final IndexWriter writer;
-private final Map<Integer, Inverter> spaces = new TreeMap<>();
+    private final Map<Integer, Inverter> spaces = new TreeMap<>();
     private @Nullable DirectoryReader written;
     private int doc;
 
@@ -99,8 +99,13 @@ private final Map<Integer, Inverter> spaces = new TreeMap<>();
             walked = mapping;
             try {
                 byte[] source = Cut.join(row.skeleton(), text);
-if (mapping.definition().nests()) { divide(row, mapping, NestedObjects.of(mapping, source)); } else {
-Invariants.require(DocumentWalker.walk(mapping, source, this).isEmpty(), "an applied document has only mapped fields"); }
+                if (mapping.definition().nests()) {
+                    divide(row, mapping, NestedObjects.of(mapping, source));
+                } else {
+                    Invariants.require(
+                            DocumentWalker.walk(mapping, source, this).isEmpty(),
+                            "an applied document has only mapped fields");
+                }
             } catch (JacksonException | Failure unreadable) {
                 // Release 0.2.0 could take a name that is no UTF-8. Such a document must not keep the others from
                 // opening.
@@ -112,41 +117,47 @@ Invariants.require(DocumentWalker.walk(mapping, source, this).isEmpty(), "an app
             }
         }
         endDocument();
-}
+    }
 
-private void divide(Row row, Mapping mapping, NestedObjects objects) throws IOException {
- Map<Integer, Integer> counts = new TreeMap<>();
- for (NestedObjects.Part child : objects.children()) {
-  int space = ChildSpace.numberOf(child.path());
-  if (!spaces.containsKey(space)) { spaces.put(space, new Inverter()); }
-  spaces.get(space).addChild(row, mapping, child);
-  counts.merge(space, 1, Integer::sum);
- }
- counts.forEach((space, count) -> fields.add(new NumericDocValuesField(ChildSpace.countField(space), count)));
- addValues(objects.root());
-}
+    private void divide(Row row, Mapping mapping, NestedObjects objects) throws IOException {
+        Map<Integer, Integer> counts = new TreeMap<>();
+        for (NestedObjects.Part child : objects.children()) {
+            int space = ChildSpace.numberOf(child.path());
+            if (!spaces.containsKey(space)) {
+                spaces.put(space, new Inverter());
+            }
+            spaces.get(space).addChild(row, mapping, child);
+            counts.merge(space, 1, Integer::sum);
+        }
+        counts.forEach((space, count) -> fields.add(new NumericDocValuesField(ChildSpace.countField(space), count)));
+        addValues(objects.root());
+    }
 
-private void addChild(Row row, Mapping mapping, NestedObjects.Part child) throws IOException {
- fields.clear();
- names.enter(mapping.index());
- walked = mapping;
- fields.add(new StringField(Schema.INDEX, mapping.index(), Store.NO));
- fields.add(new StringField(ChildSpace.PATH, names.of(child.path()), Store.NO));
- fields.add(new SortedNumericDocValuesField(Schema.TIE, TieOrder.hash(row.id())));
- addValues(child);
- endDocument();
-}
+    private void addChild(Row row, Mapping mapping, NestedObjects.Part child) throws IOException {
+        fields.clear();
+        names.enter(mapping.index());
+        walked = mapping;
+        fields.add(new StringField(Schema.INDEX, mapping.index(), Store.NO));
+        fields.add(new StringField(ChildSpace.PATH, names.of(child.path()), Store.NO));
+        fields.add(new SortedNumericDocValuesField(Schema.TIE, TieOrder.hash(row.id())));
+        addValues(child);
+        endDocument();
+    }
 
-private void addValues(NestedObjects.Part part) {
- part.descendants().forEach((path, count) -> fields.add(new NumericDocValuesField(Schema.descendantsOf(names.of(path), part.path()), count)));
- part.walk(this);
-}
+    private void addValues(NestedObjects.Part part) {
+        part.descendants()
+                .forEach((path, count) -> fields.add(
+                        new NumericDocValuesField(Schema.descendantsOf(names.of(path), part.path()), count)));
+        part.walk(this);
+    }
 
-/** Those that have taken its documents' nested objects, by the number of their {@link ChildSpace}. */
-Map<Integer, Inverter> spaces() { return spaces; }
+    /** Those that have taken its documents' nested objects, by the number of their {@link ChildSpace}. */
+    Map<Integer, Inverter> spaces() {
+        return spaces;
+    }
 
-private void endDocument() throws IOException {
-texts.endDocument((name, words) -> fields.add(new NumericDocValuesField(Schema.wordsPastNormOf(name), words)));
+    private void endDocument() throws IOException {
+        texts.endDocument((name, words) -> fields.add(new NumericDocValuesField(Schema.wordsPastNormOf(name), words)));
         writer.addDocument(fields);
         doc++;
     }

@@ -1,11 +1,11 @@
 package dev.shardlog.index.store;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import dev.shardlog.index.columns.SegmentColumns;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.StreamSupport;
 import org.apache.lucene.index.FieldInfo;
@@ -30,7 +30,8 @@ final class LiveFields extends FilterLeafReader {
     }
 
     /** @param live null if all are */
-    private static Set<String> scopesIn(LeafReader segment, @Nullable Bits live) throws IOException { Set<String> scopes = new HashSet<>();
+    private static Set<String> scopesIn(LeafReader segment, @Nullable Bits live) throws IOException {
+        Set<String> scopes = new HashSet<>();
         TermsEnum all = Terms.getTerms(segment, Schema.INDEX).iterator();
         for (BytesRef scope = all.next(); scope != null; scope = all.next()) {
             PostingsEnum docs = all.postings(null, PostingsEnum.NONE);
@@ -43,21 +44,22 @@ final class LiveFields extends FilterLeafReader {
             }
         }
         return scopes;
-}
+    }
 
-/** At least those that a merge would keep, with each {@link ChildSpace}'s named apart. */
-static List<String> namesIn(TableSegment segment) throws IOException {
- Set<String> scopes = scopesIn(segment.stored.reader(), segment.live);
- List<String> names = new ArrayList<>();
- Arrays.stream(of(segment.stored.reader(), scopes)).forEach(field -> names.add(field.name));
- for (SegmentColumns.Children each : segment.stored.columns().children()) {
-  Arrays.stream(of(each.space().reader(), scopes)).forEach(field -> names.add("/" + each.space().number() + field.name));
- }
- return names;
-}
+    /** At least those that a merge would keep, with each {@link ChildSpace}'s named apart. */
+    static List<String> namesIn(TableSegment segment) throws IOException {
+        Set<String> scopes = scopesIn(segment.stored.reader(), segment.live);
+        List<String> names = new ArrayList<>();
+        Arrays.stream(of(segment.stored.reader(), scopes)).forEach(field -> names.add(field.name));
+        for (SegmentColumns.Children each : segment.stored.columns().children()) {
+            Arrays.stream(of(each.space().reader(), scopes))
+                    .forEach(field -> names.add("/" + each.space().number() + field.name));
+        }
+        return names;
+    }
 
-private static FieldInfo[] of(LeafReader segment, Set<String> scopes) {
-return StreamSupport.stream(segment.getFieldInfos().spliterator(), false)
+    private static FieldInfo[] of(LeafReader segment, Set<String> scopes) {
+        return StreamSupport.stream(segment.getFieldInfos().spliterator(), false)
                 .filter(field -> !field.name.contains("/") || scopes.contains(Schema.indexOf(field.name)))
                 .toArray(FieldInfo[]::new);
     }

@@ -20,9 +20,9 @@ final class MergeRules {
 
     private static final long MOST_BYTES = 5L << 30;
     /** Nested objects may take hardly any disk, and a search keeps an array of them. */
-private static final long MOST_CHILDREN = 1 << 25;
+    private static final long MOST_CHILDREN = 1 << 25;
 
-private static final int LEAST_SEGMENTS = 8;
+    private static final int LEAST_SEGMENTS = 8;
     private static final int MOST_SEGMENTS = 30;
 
     /** Segments up to here count as equal: copying one costs less than having it. */
@@ -168,7 +168,12 @@ private static final int LEAST_SEGMENTS = 8;
     static boolean hasRoom(List<TableSegment> chosen, TableSegment next) {
         return bytesOf(chosen) + next.liveBytes() <= MOST_BYTES
                 && chosen.stream().mapToLong(segment -> segment.liveCount).sum() + next.liveCount
-                        <= SourceFile.MOST_DOCUMENTS && chosen.stream().mapToLong(segment -> segment.stored.children()).sum() + next.stored.children() <= MOST_CHILDREN;
+                        <= SourceFile.MOST_DOCUMENTS
+                && chosen.stream()
+                                        .mapToLong(segment -> segment.stored.children())
+                                        .sum()
+                                + next.stored.children()
+                        <= MOST_CHILDREN;
     }
 
     static long bytesOf(List<TableSegment> segments) {

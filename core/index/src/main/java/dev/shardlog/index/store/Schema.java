@@ -31,9 +31,11 @@ public final class Schema {
     }
 
     /** A column of how many children at a nested path lie within each object at an outer one, which is empty for the documents. */
-public static String descendantsOf(String field, String outer) { return field + ".." + outer.length(); }
+    public static String descendantsOf(String field, String outer) {
+        return field + ".." + outer.length();
+    }
 
-public static String indexOf(String scoped) {
+    public static String indexOf(String scoped) {
         return scoped.substring(0, scoped.indexOf('/'));
     }
 

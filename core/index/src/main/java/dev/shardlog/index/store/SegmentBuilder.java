@@ -1,6 +1,5 @@
 package dev.shardlog.index.store;
 
-import java.util.TreeMap;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.View;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.IndexWriter;
@@ -64,7 +64,8 @@ final class SegmentBuilder {
                 bytes,
                 index -> SourceWriter.sampleOf(
                         inputs.get(index).row(), inputs.get(index).text()));
-        return write(id, inputs.size(), dictionary, positions, (index, sources, folder) -> { try (Inverter inverter = new Inverter()) {
+        return write(id, inputs.size(), dictionary, positions, (index, sources, folder) -> {
+            try (Inverter inverter = new Inverter()) {
                 for (Input input : inputs) {
                     if (input.setAside()
                             || (!aside.isEmpty() && aside.contains(input.row().scope()))) {
@@ -74,9 +75,11 @@ final class SegmentBuilder {
                     }
                 }
                 index.addIndexes(SlowCodecReaderWrapper.wrap(inverter.finish()));
-for (Map.Entry<Integer, Inverter> space : inverter.spaces().entrySet()) {
-writeSpace(folder.space(space.getKey()), List.of(SlowCodecReaderWrapper.wrap(space.getValue().finish())));
-}
+                for (Map.Entry<Integer, Inverter> space : inverter.spaces().entrySet()) {
+                    writeSpace(
+                            folder.space(space.getKey()),
+                            List.of(SlowCodecReaderWrapper.wrap(space.getValue().finish())));
+                }
             }
             for (Input input : inputs) {
                 sources.add(input.row(), input.text());
@@ -92,7 +95,10 @@ writeSpace(folder.space(space.getKey()), List.of(SlowCodecReaderWrapper.wrap(spa
                 documents,
                 dictionaryFor(parts),
                 positions,
-                (index, sources, folder) -> PageCache.passingThrough(() -> { copy(parts, index, sources); copyChildren(parts, folder); }));
+                (index, sources, folder) -> PageCache.passingThrough(() -> {
+                    copy(parts, index, sources);
+                    copyChildren(parts, folder);
+                }));
     }
 
     private static void copy(List<Part> parts, IndexWriter index, SourceWriter sources) throws IOException {
@@ -110,34 +116,49 @@ writeSpace(folder.space(space.getKey()), List.of(SlowCodecReaderWrapper.wrap(spa
     }
 
     private static void copyChildren(List<Part> parts, SegmentFolder folder) throws IOException {
- Map<Integer, List<CodecReader>> bySpace = new TreeMap<>();
- for (Part part : parts) {
-  for (int i = 0; i < part.leaf().children().size(); i++) {
-   View.Leaf children = part.leaf().children().get(i);
-   if (children.liveCount() > 0) {
-    bySpace.computeIfAbsent(part.leaf().segment().children().get(i).space().number(), first -> new ArrayList<>())
-      .add(SlowCodecReaderWrapper.wrap(new LiveFields(children.current())));
-   }
-  }
- }
- for (Map.Entry<Integer, List<CodecReader>> space : bySpace.entrySet()) { writeSpace(folder.space(space.getKey()), space.getValue()); }
-}
+        Map<Integer, List<CodecReader>> bySpace = new TreeMap<>();
+        for (Part part : parts) {
+            for (int i = 0; i < part.leaf().children().size(); i++) {
+                View.Leaf children = part.leaf().children().get(i);
+                if (children.liveCount() > 0) {
+                    bySpace.computeIfAbsent(
+                                    part.leaf()
+                                            .segment()
+                                            .children()
+                                            .get(i)
+                                            .space()
+                                            .number(),
+                                    first -> new ArrayList<>())
+                            .add(SlowCodecReaderWrapper.wrap(new LiveFields(children.current())));
+                }
+            }
+        }
+        for (Map.Entry<Integer, List<CodecReader>> space : bySpace.entrySet()) {
+            writeSpace(folder.space(space.getKey()), space.getValue());
+        }
+    }
 
-private static void writeSpace(SegmentFolder folder, List<CodecReader> readers) throws IOException {
- try (IndexWriter index = writerOf(folder)) {
-  index.addIndexes(readers.toArray(CodecReader[]::new));
-  index.commit();
- }
-}
+    private static void writeSpace(SegmentFolder folder, List<CodecReader> readers) throws IOException {
+        try (IndexWriter index = writerOf(folder)) {
+            index.addIndexes(readers.toArray(CodecReader[]::new));
+            index.commit();
+        }
+    }
 
-private static IndexWriter writerOf(SegmentFolder folder) throws IOException {
- TieredMergePolicy compound = new TieredMergePolicy();
- compound.setNoCFSRatio(1);
- compound.setMaxCFSSegmentSizeMB(COMPOUND_MIB);
- return new IndexWriter(folder, new IndexWriterConfig().setCodec(new SegmentCodec()).setMergePolicy(compound).setMergeScheduler(new SerialMergeScheduler()).setCommitOnClose(false));
-}
+    private static IndexWriter writerOf(SegmentFolder folder) throws IOException {
+        TieredMergePolicy compound = new TieredMergePolicy();
+        compound.setNoCFSRatio(1);
+        compound.setMaxCFSSegmentSizeMB(COMPOUND_MIB);
+        return new IndexWriter(
+                folder,
+                new IndexWriterConfig()
+                        .setCodec(new SegmentCodec())
+                        .setMergePolicy(compound)
+                        .setMergeScheduler(new SerialMergeScheduler())
+                        .setCommitOnClose(false));
+    }
 
-private Dictionary dictionaryFor(List<Part> parts) throws IOException {
+    private Dictionary dictionaryFor(List<Part> parts) throws IOException {
         List<SourceFile> all =
                 parts.stream().map(part -> part.segment().sources()).toList();
         return dictionaries.choose(

@@ -1,12 +1,12 @@
 package dev.shardlog.index.store;
 
 import dev.shardlog.index.columns.ChildSpace;
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.IntStream;
 import org.apache.lucene.store.BaseDirectory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
@@ -21,18 +21,27 @@ final class SegmentFolder extends BaseDirectory {
 
     SegmentFolder(SharedFiles files, String id, Collection<String> present) {
         this(files, new ConcurrentSkipListSet<>(present), prefixOf(id));
-}
+    }
 
-private SegmentFolder(SharedFiles files, Set<String> names, String prefix) {
-super(NoLockFactory.INSTANCE);
+    private SegmentFolder(SharedFiles files, Set<String> names, String prefix) {
+        super(NoLockFactory.INSTANCE);
         this.files = files;
-        this.prefix = prefix; this.names = names; }
+        this.prefix = prefix;
+        this.names = names;
+    }
 
-/** Where one of its {@link ChildSpace}s lies. Those files are among its own. */
-SegmentFolder space(int number) { return new SegmentFolder(files, names, prefix + "n" + number + "."); }
+    /** Where one of its {@link ChildSpace}s lies. Those files are among its own. */
+    SegmentFolder space(int number) {
+        return new SegmentFolder(files, names, prefix + "n" + number + ".");
+    }
 
-/** The numbers of those that it has. */
-List<Integer> spaces() { return IntStream.range(0, ChildSpace.COUNT).filter(number -> space(number).listAll().length > 0).boxed().toList(); }
+    /** The numbers of those that it has. */
+    List<Integer> spaces() {
+        return IntStream.range(0, ChildSpace.COUNT)
+                .filter(number -> space(number).listAll().length > 0)
+                .boxed()
+                .toList();
+    }
 
     static String prefixOf(String id) {
         return id + ".";
@@ -50,7 +59,10 @@ List<Integer> spaces() { return IntStream.range(0, ChildSpace.COUNT).filter(numb
 
     @Override
     public String[] listAll() {
-        return names.stream().filter(name -> name.startsWith(prefix)).map(name -> name.substring(prefix.length())).toArray(String[]::new);
+        return names.stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> name.substring(prefix.length()))
+                .toArray(String[]::new);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.shardlog.index.store;
 
-import dev.shardlog.index.columns.ChildSpace;
 import dev.shardlog.documents.writes.Document;
+import dev.shardlog.index.columns.ChildSpace;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.SegmentColumns;
 import dev.shardlog.index.columns.SegmentDocuments;
@@ -49,19 +49,28 @@ public final class StoredSegment {
     private final SegmentColumns columns;
 
     private StoredSegment(
-            String id, List<IndexFiles.Identity> files, CodecReader reader, List<ChildSpace> spaces, SourceFile sources, LiveColumns all)
+            String id,
+            List<IndexFiles.Identity> files,
+            CodecReader reader,
+            List<ChildSpace> spaces,
+            SourceFile sources,
+            LiveColumns all)
             throws IOException {
         this.id = id;
         this.files = List.copyOf(files);
         this.reader = reader;
         this.sources = sources;
         this.bytes = files.stream().mapToLong(IndexFiles.Identity::length).sum();
-        this.fields = reader.getFieldInfos().size() + spaces.stream().mapToInt(space -> space.reader().getFieldInfos().size()).sum();
+        this.fields = reader.getFieldInfos().size()
+                + spaces.stream()
+                        .mapToInt(space -> space.reader().getFieldInfos().size())
+                        .sum();
         this.setAside = setAsideIn(reader);
         ChangedRows rows = new ChangedRows(sources.documents());
         this.changed = rows;
         long fileBytes = bytes;
-        this.columns = all.prepare(reader, spaces, () -> new Shown(sources, rows.freeze(), fileBytes, rows.outdatedBytes()));
+        this.columns =
+                all.prepare(reader, spaces, () -> new Shown(sources, rows.freeze(), fileBytes, rows.outdatedBytes()));
     }
 
     private static @Nullable FixedBitSet setAsideIn(CodecReader reader) throws IOException {
@@ -119,27 +128,30 @@ public final class StoredSegment {
         }
         IndexInput in = folder.openInput(SOURCES, IOContext.DEFAULT);
         List<DirectoryReader> nested = new ArrayList<>();
-try (DirectoryReader index = DirectoryReader.open(folder)) {
+        try (DirectoryReader index = DirectoryReader.open(folder)) {
             SourceFile sources = new SourceFile(in, id);
             if (index.leaves().size() != 1 || index.numDocs() != sources.documents() || index.hasDeletions()) {
                 throw new CorruptIndexException("its index and its sources do not belong together", id);
             }
             CodecReader reader = (CodecReader) index.leaves().getFirst().reader();
             List<ChildSpace> spaces = new ArrayList<>();
-for (int number : folder.spaces()) {
-nested.add(DirectoryReader.open(folder.space(number)));
-spaces.add(new ChildSpace(number, reader, nested.getLast().leaves().getFirst().reader()));
-}
-StoredSegment segment = new StoredSegment(id, files, reader, spaces, sources, columns);
+            for (int number : folder.spaces()) {
+                nested.add(DirectoryReader.open(folder.space(number)));
+                spaces.add(new ChildSpace(
+                        number, reader, nested.getLast().leaves().getFirst().reader()));
+            }
+            StoredSegment segment = new StoredSegment(id, files, reader, spaces, sources, columns);
             shared.hold(names);
             reader.getReaderCacheHelper().addClosedListener(key -> {
-                IOUtils.closeWhileHandlingException(sources); IOUtils.closeWhileHandlingException(nested);
+                IOUtils.closeWhileHandlingException(sources);
+                IOUtils.closeWhileHandlingException(nested);
                 shared.release(names);
             });
             reader.incRef();
             return segment;
         } catch (IOException | RuntimeException unreadable) {
-            IOUtils.closeWhileHandlingException(in); IOUtils.closeWhileHandlingException(nested);
+            IOUtils.closeWhileHandlingException(in);
+            IOUtils.closeWhileHandlingException(nested);
             throw unreadable;
         }
     }
@@ -166,9 +178,13 @@ StoredSegment segment = new StoredSegment(id, files, reader, spaces, sources, co
     }
 
     /** How many nested objects they have. */
-long children() { return columns.children().stream().mapToLong(each -> each.space().reader().maxDoc()).sum(); }
+    long children() {
+        return columns.children().stream()
+                .mapToLong(each -> each.space().reader().maxDoc())
+                .sum();
+    }
 
-public long bytes() {
+    public long bytes() {
         return bytes;
     }
 

@@ -1,7 +1,5 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.query.queries.Enclosed;
-import dev.shardlog.query.queries.Nested;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.aggregations.Aggregation;
@@ -26,6 +24,7 @@ import dev.shardlog.query.queries.BoolPrefix;
 import dev.shardlog.query.queries.Boost;
 import dev.shardlog.query.queries.ConstantScore;
 import dev.shardlog.query.queries.DisMax;
+import dev.shardlog.query.queries.Enclosed;
 import dev.shardlog.query.queries.Exists;
 import dev.shardlog.query.queries.FunctionScore;
 import dev.shardlog.query.queries.Fuzzy;
@@ -34,6 +33,7 @@ import dev.shardlog.query.queries.Match;
 import dev.shardlog.query.queries.MatchAll;
 import dev.shardlog.query.queries.MatchNone;
 import dev.shardlog.query.queries.MatchPhrase;
+import dev.shardlog.query.queries.Nested;
 import dev.shardlog.query.queries.NumberRange;
 import dev.shardlog.query.queries.Numbers;
 import dev.shardlog.query.queries.PatternMatch;
@@ -151,8 +151,14 @@ final class PlainSearcher {
                         scoped(terms.path()),
                         terms.terms().stream().map(BytesRef::new).toList());
             case TermPrefix prefix -> new PrefixQuery(new Term(scoped(prefix.path()), prefix.prefix()));
-            case BoolPrefix _, FunctionScore _, PatternMatch _, PhrasePrefix _, QueryString _, Slice _, Nested _, Enclosed _ ->
-                throw new IllegalArgumentException("no search is generated with " + query);
+            case BoolPrefix _,
+                    FunctionScore _,
+                    PatternMatch _,
+                    PhrasePrefix _,
+                    QueryString _,
+                    Slice _,
+                    Nested _,
+                    Enclosed _ -> throw new IllegalArgumentException("no search is generated with " + query);
             case TermRange range ->
                 TermRangeQuery.newStringRange(
                         scoped(range.path()),

@@ -28,7 +28,8 @@ public record Aggregation(
                     GlobalAggregation,
                     HistogramAggregation,
                     MetricAggregation,
-                    NestedAggregation, RangeAggregation,
+                    NestedAggregation,
+                    RangeAggregation,
                     TermsAggregation,
                     TopHitsAggregation {
         /** What {@code typed_keys} puts before its name. */

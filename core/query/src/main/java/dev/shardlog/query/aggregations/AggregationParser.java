@@ -1,7 +1,7 @@
 package dev.shardlog.query.aggregations;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
@@ -32,10 +32,9 @@ public final class AggregationParser {
     private final List<JsonNode> hitLists = new ArrayList<>();
     private final long nowMillis;
     private final List<String> nestedSorts = new ArrayList<>();
-private int aggregations;
-/** The path of the nested objects that are being aggregated; empty for documents. */
-private String level = "";
-
+    private int aggregations;
+    /** The path of the nested objects that are being aggregated; empty for documents. */
+    private String level = "";
 
     public AggregationParser(List<Mapping> mappings, long nowMillis) {
         this.mappings = mappings;
@@ -61,9 +60,11 @@ private String level = "";
     }
 
     /** Those of the {@code top_hits} so far. */
-public List<String> nestedSorts() { return nestedSorts; }
+    public List<String> nestedSorts() {
+        return nestedSorts;
+    }
 
-/** The paths that the aggregations so far read. */
+    /** The paths that the aggregations so far read. */
     public List<String> columns() {
         return columns;
     }
@@ -93,16 +94,18 @@ public List<String> nestedSorts() { return nestedSorts; }
             throw Failure.invalid("the name of an aggregation needs 1 to 255 characters other than '[', ']' and '>'");
         }
         Json.members(name, json);
-        
+
         Map.Entry<String, JsonNode> only = Json.onlyMember(
                 name, Json.object().setAll((ObjectNode) json).without(KEYS).without("meta"));
         String kind = only.getKey();
         JsonNode body = only.getValue();
-NestedAggregation nested = kind.equals("nested") || kind.equals("reverse_nested") ? NestedAggregation.parse(this, kind, body, level) : null;
-String outer = level;
-level = nested == null ? outer : nested.path();
-List<Aggregation> children = parseWithin(json, depth);
-level = outer;
+        NestedAggregation nested = kind.equals("nested") || kind.equals("reverse_nested")
+                ? NestedAggregation.parse(this, kind, body, level)
+                : null;
+        String outer = level;
+        level = nested == null ? outer : nested.path();
+        List<Aggregation> children = parseWithin(json, depth);
+        level = outer;
         Aggregation.Shape shape = switch (kind) {
             case "filter" -> new FilterAggregation(slotFor(body));
             case "filters" -> FiltersAggregation.parse(this, body);
@@ -116,7 +119,7 @@ level = outer;
             case "min", "max", "avg", "sum" ->
                 MetricAggregation.parse(this, kind, body, Statistic.valueOf(kind.toUpperCase(Locale.ROOT)));
             case "nested", "reverse_nested" -> requireNonNull(nested);
-case "range" -> RangeAggregation.parse(this, body);
+            case "range" -> RangeAggregation.parse(this, body);
             case "stats" -> MetricAggregation.parse(this, kind, body, null);
             case "terms" -> TermsAggregation.parse(this, body, children);
             case "value_count" -> MetricAggregation.parse(this, kind, body, Statistic.COUNT);

@@ -1,13 +1,14 @@
 package dev.shardlog.query.aggregations;
 
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.documents.values.Json;
-import tools.jackson.databind.JsonNode;
-import dev.shardlog.query.model.Key;
-import java.util.List;
 import dev.shardlog.documents.writes.NestedObjects;
-import tools.jackson.databind.node.ObjectNode;
+import dev.shardlog.query.model.Key;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireName;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /**
  * One bucket with the objects at a nested path that lie within those in hand, or in reverse, with those that these lie within.
  *
@@ -23,20 +24,28 @@ public record NestedAggregation(String path, boolean reverse) implements Aggrega
         if (reverse && outer.isEmpty()) {
             throw Failure.invalid("[reverse_nested] must be within a [nested]");
         }
-        if (reverse ? !outer.equals(path) && !NestedObjects.liesWithin(outer, path) : !NestedObjects.liesWithin(path, outer)) {
-            throw Failure.invalid("[" + kind + "] cannot lead from [" + outer + "] to [" + path + "]; go by way of a [reverse_nested] to the documents");
+        if (reverse
+                ? !outer.equals(path) && !NestedObjects.liesWithin(outer, path)
+                : !NestedObjects.liesWithin(path, outer)) {
+            throw Failure.invalid("[" + kind + "] cannot lead from [" + outer + "] to [" + path
+                    + "]; go by way of a [reverse_nested] to the documents");
         }
-        if (parser.mappings().stream().anyMatch(mapping -> mapping.fields().containsKey(path) && !mapping.isNested(path))) {
+        if (parser.mappings().stream()
+                .anyMatch(mapping -> mapping.fields().containsKey(path) && !mapping.isNested(path))) {
             throw Failure.invalid("[" + path + "] is not of type [nested]");
         }
         return new NestedAggregation(path, reverse);
     }
 
     @Override
-    public String type() { return reverse ? "reverse_nested" : "nested"; }
+    public String type() {
+        return reverse ? "reverse_nested" : "nested";
+    }
 
     @Override
-    public int mostBuckets() { return 1; }
+    public int mostBuckets() {
+        return 1;
+    }
 
     @Override
     public void merge(AggregationMerger merger, ObjectNode json, List<Aggregation> children, List<Partial> parts) {

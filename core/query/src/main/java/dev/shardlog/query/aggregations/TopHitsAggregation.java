@@ -22,9 +22,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 @WireName("TopHits")
 public record TopHitsAggregation(Paging page, FetchOptions fetch, int details) implements Aggregation.Shape {
-    
-    private static final String[] KEYS = Stream.of(
-                    Paging.KEYS_OF_LIST, FetchOptions.KEYS, HitDetails.KEYS)
+
+    private static final String[] KEYS = Stream.of(Paging.KEYS_OF_LIST, FetchOptions.KEYS, HitDetails.KEYS)
             .flatMap(List::stream)
             .toArray(String[]::new);
 
@@ -32,7 +31,11 @@ public record TopHitsAggregation(Paging page, FetchOptions fetch, int details) i
 
     static TopHitsAggregation parse(AggregationParser parser, JsonNode body) {
         Json.allow("top_hits", body, KEYS);
-        Paging page = Paging.parseList("top_hits", parser.mappings(), body); if (page.top() == 0) { throw Failure.invalid("[top_hits] needs a [size] of at least 1"); } page.nestedSorts().forEach(parser.nestedSorts()::add);
+        Paging page = Paging.parseList("top_hits", parser.mappings(), body);
+        if (page.top() == 0) {
+            throw Failure.invalid("[top_hits] needs a [size] of at least 1");
+        }
+        page.nestedSorts().forEach(parser.nestedSorts()::add);
         page.columns().forEach(parser.columns()::add);
         parser.hitLists().add(body);
         return new TopHitsAggregation(

@@ -1,6 +1,5 @@
 package dev.shardlog.query.hits;
 
-import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.values.Json;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
@@ -27,10 +27,12 @@ public final class HitWriter {
     private final List<byte[]> sources = new ArrayList<>();
     private int sourceBytes;
 
-    public HitWriter(SearchMemory.Reservation memory) { this(memory::add); }
+    public HitWriter(SearchMemory.Reservation memory) {
+        this(memory::add);
+    }
 
-/** @param memory is told of the bytes that it takes */
-public HitWriter(LongConsumer memory) {
+    /** @param memory is told of the bytes that it takes */
+    public HitWriter(LongConsumer memory) {
         this.memory = memory;
     }
 

@@ -1,20 +1,20 @@
 package dev.shardlog.query.hits;
 
-import dev.shardlog.query.model.NestedSort;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.Objects;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.model.Key;
+import dev.shardlog.query.model.NestedSort;
 import dev.shardlog.query.model.SortOrder;
 import dev.shardlog.query.model.TieOrder;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BooleanNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Which hits a search wants.
@@ -48,14 +48,14 @@ public record Paging(
             List.of("from", "size", "sort", "search_after", "track_total_hits", "track_scores", "collapse");
 
     /** Those of a {@code top_hits} or an {@code inner_hits}. */
-public static final List<String> KEYS_OF_LIST = List.of("from", "size", "sort", "track_scores");
+    public static final List<String> KEYS_OF_LIST = List.of("from", "size", "sort", "track_scores");
 
-/** No hits, and an exact count. */
+    /** No hits, and an exact count. */
     public static final Paging COUNT = new Paging(List.of(), List.of(), 0, 0, Integer.MAX_VALUE, true, false);
 
     private static final int MAX_WINDOW = 10_000;
-private static final int USUAL_SIZE_OF_LIST = 3;
-private static final int MAX_WINDOW_OF_LIST = 100;
+    private static final int USUAL_SIZE_OF_LIST = 3;
+    private static final int MAX_WINDOW_OF_LIST = 100;
     private static final int DEFAULT_COUNT_UP_TO = 10_000;
 
     public Paging(
@@ -94,15 +94,17 @@ private static final int MAX_WINDOW_OF_LIST = 100;
     }
 
     /** Reads the {@link #KEYS_OF_LIST}. */
-public static Paging parseList(String kind, List<Mapping> mappings, JsonNode json) {
- Paging page = parse(mappings, Json.object().put("size", USUAL_SIZE_OF_LIST).setAll((ObjectNode) json));
- if (page.top() > MAX_WINDOW_OF_LIST) {
-  throw Failure.invalid("[" + kind + "] may have a [size] of at most " + MAX_WINDOW_OF_LIST + " with its [from]");
- }
- return page;
-}
+    public static Paging parseList(String kind, List<Mapping> mappings, JsonNode json) {
+        Paging page =
+                parse(mappings, Json.object().put("size", USUAL_SIZE_OF_LIST).setAll((ObjectNode) json));
+        if (page.top() > MAX_WINDOW_OF_LIST) {
+            throw Failure.invalid(
+                    "[" + kind + "] may have a [size] of at most " + MAX_WINDOW_OF_LIST + " with its [from]");
+        }
+        return page;
+    }
 
-private static List<Key> after(List<SortOrder> sort, JsonNode values, int from) {
+    private static List<Key> after(List<SortOrder> sort, JsonNode values, int from) {
         if (sort.isEmpty() || !values.isArray() || values.size() != sort.size() || from > 0) {
             throw Failure.invalid(
                     "[search_after] needs a [sort] by more than the score, a value for each of its levels, and no [from]");
@@ -133,9 +135,11 @@ private static List<Key> after(List<SortOrder> sort, JsonNode values, int from) 
     }
 
     /** The {@link NestedSort#options} of its levels. */
-public Stream<String> nestedSorts() { return sort.stream().map(SortOrder::nested).filter(Objects::nonNull).map(NestedSort::options); }
+    public Stream<String> nestedSorts() {
+        return sort.stream().map(SortOrder::nested).filter(Objects::nonNull).map(NestedSort::options);
+    }
 
-/** Whether hits get scores. */
+    /** Whether hits get scores. */
     public boolean scored() {
         return top > 0
                 && (sort.isEmpty() || trackScores || sort.stream().anyMatch(level -> level.by() == SortOrder.By.SCORE));

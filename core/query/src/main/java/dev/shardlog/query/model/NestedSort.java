@@ -1,19 +1,16 @@
 package dev.shardlog.query.model;
 
-import dev.shardlog.runtime.Failure;
-import dev.shardlog.documents.values.Json;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import dev.shardlog.documents.mapping.Mapping;
-import dev.shardlog.query.queries.Nested;
-import dev.shardlog.documents.writes.NestedObjects;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
-import dev.shardlog.query.queries.Query;
-import dev.shardlog.query.queries.QueryParser;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.writes.NestedObjects;
+import dev.shardlog.runtime.Failure;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /**
  * Places a hit by the values of its nested objects.
  *
@@ -22,7 +19,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  */
 public record NestedSort(String path, String options, Mode mode, int mostChildren) {
     /** What stands for all their values. */
-    public enum Mode { MIN, MAX, SUM, AVG }
+    public enum Mode {
+        MIN,
+        MAX,
+        SUM,
+        AVG
+    }
 
     private static final List<String> KEYS = List.of("nested", "nested_path", "nested_filter");
 
@@ -41,10 +43,12 @@ public record NestedSort(String path, String options, Mode mode, int mostChildre
             Json.allow("nested", level, "path", "filter", "nested", "max_children");
             String inner = Json.scalar("path", level.path("path"));
             if (!NestedObjects.liesWithin(inner, path) || (level.has("max_children") && options.has("nested"))) {
-                throw Failure.invalid("in a [sort], each [path] must lie within the one before, and [max_children] needs a lone one");
+                throw Failure.invalid(
+                        "in a [sort], each [path] must lie within the one before, and [max_children] needs a lone one");
             }
             // An index that lacks the field to sort by has no values for it, whatever the path.
-            if (mappings.stream().anyMatch(mapping -> !mapping.isNested(inner) && mapping.searchable(column.path()) != null)) {
+            if (mappings.stream()
+                    .anyMatch(mapping -> !mapping.isNested(inner) && mapping.searchable(column.path()) != null)) {
                 throw Failure.invalid("there is no nested field [" + inner + "] to sort by");
             }
             path = inner;
@@ -52,7 +56,8 @@ public record NestedSort(String path, String options, Mode mode, int mostChildre
         }
         Mode mode = Json.choice(sort, "mode", descending ? Mode.MAX : Mode.MIN);
         if (mode != Mode.MIN && mode != Mode.MAX && column.hasTerms()) {
-            throw Failure.invalid("the [mode] [" + Json.label(mode) + "] needs numbers, which [" + column.path() + "] does not have");
+            throw Failure.invalid(
+                    "the [mode] [" + Json.label(mode) + "] needs numbers, which [" + column.path() + "] does not have");
         }
         return new NestedSort(path, new String(Json.write(options), UTF_8), mode, mostChildren);
     }
@@ -60,12 +65,5 @@ public record NestedSort(String path, String options, Mode mode, int mostChildre
     private static JsonNode olderForm(JsonNode sort) {
         ObjectNode options = Json.object().put("path", Json.scalar("nested_path", sort.path("nested_path")));
         return sort.has("nested_filter") ? options.set("filter", sort.get("nested_filter")) : options;
-    }
-
-    /** For each of some {@link #options}, what the objects at its {@link #path} must match in one index. */
-    public static Map<String, Query> filtersOf(QueryParser parser, List<String> options) {
-        Map<String, Query> filters = new TreeMap<>();
-        options.forEach(each -> filters.computeIfAbsent(each, first -> Nested.parseSort(parser, Json.read(each.getBytes(UTF_8))).query()));
-        return filters;
     }
 }

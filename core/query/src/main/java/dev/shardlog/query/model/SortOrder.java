@@ -1,6 +1,5 @@
 package dev.shardlog.query.model;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.mapping.Field;
@@ -13,6 +12,7 @@ import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
@@ -23,12 +23,20 @@ import tools.jackson.databind.node.JsonNodeFactory;
  * @param greatest whether a document with several values is placed by its greatest
  * @param missing the number of a document that has none; for terms, only its sign counts
  */
-public record SortOrder(By by, SearchColumn column, boolean descending, boolean greatest, long missing, @Nullable NestedSort nested) {
+public record SortOrder(
+        By by,
+        SearchColumn column,
+        boolean descending,
+        boolean greatest,
+        long missing,
+        @Nullable NestedSort nested) {
     private static final int MAX_LEVELS = 16;
 
-    public SortOrder(By by, SearchColumn column, boolean descending, boolean greatest, long missing) { this(by, column, descending, greatest, missing, null); }
+    public SortOrder(By by, SearchColumn column, boolean descending, boolean greatest, long missing) {
+        this(by, column, descending, greatest, missing, null);
+    }
 
-public enum By {
+    public enum By {
         SCORE,
         ID,
         DOC,
@@ -78,7 +86,8 @@ public enum By {
             }
             return new SortOrder(By.DOC, new SearchColumn(path, FieldType.LONG), descending, false, 0);
         }
-        Json.allow("sort", options, "order", "mode", "missing", "unmapped_type", "nested", "nested_path", "nested_filter");
+        Json.allow(
+                "sort", options, "order", "mode", "missing", "unmapped_type", "nested", "nested_path", "nested_filter");
         SearchColumn column = SearchColumn.find(mappings, path);
         FieldType unmapped = Json.choice(options, "unmapped_type", FieldType.OBJECT);
         if (column.type() == null) {
@@ -88,7 +97,9 @@ public enum By {
             column = new SearchColumn(path, Field.of(unmapped).docValues() ? unmapped : FieldType.KEYWORD);
         }
         NestedSort nested = NestedSort.parse(mappings, column, options, descending);
-boolean greatest = nested != null ? nested.mode() == NestedSort.Mode.MAX : Json.choice(options, "mode", descending ? Mode.MAX : Mode.MIN) == Mode.MAX;
+        boolean greatest = nested != null
+                ? nested.mode() == NestedSort.Mode.MAX
+                : Json.choice(options, "mode", descending ? Mode.MAX : Mode.MIN) == Mode.MAX;
         String missing = options.has("missing") ? Json.scalar("missing", options.get("missing")) : "_last";
         return new SortOrder(By.COLUMN, column, descending, greatest, missingOf(column, missing, descending), nested);
     }

@@ -1,14 +1,14 @@
 package dev.shardlog.query.plan;
 
-import java.util.Map;
-import dev.shardlog.query.hits.NestedHits;
 import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.TopHitsAggregation;
 import dev.shardlog.query.hits.FetchOptions;
 import dev.shardlog.query.hits.HitDetails;
+import dev.shardlog.query.hits.NestedHits;
 import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.queries.Query;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,22 +29,35 @@ public record Search(
      * @param postFilter narrows the hits, but not the aggregations
      * @param filters the queries of aggregations, by slot
      * @param details for the search's hits, and then for those of each {@code top_hits}; empty if none has any
-* @param sortFilters see {@link dev.shardlog.query.model.NestedSort#filtersOf}
+     * @param sortFilters see {@link dev.shardlog.query.queries.Nested#sortFilters}
      */
     public record Scope(
-            String index, Query query, @Nullable Query postFilter, List<Query> filters, List<HitDetails> details, Map<String, Query> sortFilters) {
+            String index,
+            Query query,
+            @Nullable Query postFilter,
+            List<Query> filters,
+            List<HitDetails> details,
+            Map<String, Query> sortFilters) {
         public Scope(String index, Query query, @Nullable Query postFilter, List<Query> filters) {
-            this(index, query, postFilter, filters, List.of(), Map.of()); }
+            this(index, query, postFilter, filters, List.of(), Map.of());
+        }
 
         public Scope withQuery(Query other) {
-            return new Scope(index, other, postFilter, filters, details, sortFilters); }
+            return new Scope(index, other, postFilter, filters, details, sortFilters);
+        }
 
-/** All its {@code inner_hits}, at any depth. */
-public List<NestedHits> innerHits() { return details.isEmpty() ? List.of() : details.getFirst().innerHits().stream().flatMap(NestedHits::withInner).toList(); }
+        /** All its {@code inner_hits}, at any depth. */
+        public List<NestedHits> innerHits() {
+            return details.isEmpty()
+                    ? List.of()
+                    : details.getFirst().innerHits().stream()
+                            .flatMap(NestedHits::withInner)
+                            .toList();
+        }
         /** The queries that never give scores. */
         public Stream<Query> unscored() {
             Stream<Query> usual = Stream.concat(Stream.ofNullable(postFilter), filters.stream());
-return sortFilters.isEmpty() ? usual : Stream.concat(usual, sortFilters.values().stream());
+            return sortFilters.isEmpty() ? usual : Stream.concat(usual, sortFilters.values().stream());
         }
     }
 
@@ -66,7 +79,9 @@ return sortFilters.isEmpty() ? usual : Stream.concat(usual, sortFilters.values()
     public boolean needsStatistics() {
         return scopes.stream()
                 .anyMatch(scope -> scope.query().needsStatistics(isScored())
-                        || scope.unscored().anyMatch(query -> query.needsStatistics(false)) || scope.innerHits().stream().anyMatch(list -> list.query().needsStatistics(list.isScored())));
+                        || scope.unscored().anyMatch(query -> query.needsStatistics(false))
+                        || scope.innerHits().stream()
+                                .anyMatch(list -> list.query().needsStatistics(list.isScored())));
     }
 
     public Search withTop(int hits, int sourcesFrom, int sourcesBelow) {

@@ -1,7 +1,5 @@
 package dev.shardlog.query.plan;
 
-import dev.shardlog.query.model.NestedSort;
-import dev.shardlog.query.hits.Paging;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
@@ -9,8 +7,10 @@ import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.aggregations.AggregationParser;
 import dev.shardlog.query.hits.HitDetails;
+import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.queries.FunctionScore;
 import dev.shardlog.query.queries.MatchAll;
+import dev.shardlog.query.queries.Nested;
 import dev.shardlog.query.queries.Query;
 import dev.shardlog.query.queries.QueryParser;
 import dev.shardlog.query.queries.QueryString;
@@ -43,7 +43,7 @@ public record SearchPlan(long[] versions, byte[] queries, List<String> columns, 
     private static final String MIN_SCORE = "min_score";
     private static final String FILTERS = "filters";
     private static final String HIT_LISTS = "hit_lists";
-private static final String NESTED_SORTS = "nested_sorts";
+    private static final String NESTED_SORTS = "nested_sorts";
 
     /** The members of a request that each index reads in its own way. */
     public static final List<String> KEYS = Stream.concat(
@@ -57,8 +57,9 @@ private static final String NESTED_SORTS = "nested_sorts";
         aggregations
                 .hitLists()
                 .forEach(list -> queries.withArrayProperty(HIT_LISTS).add(list));
-        Stream.concat(page.nestedSorts(), aggregations.nestedSorts().stream()).forEach(sort -> queries.withArrayProperty(NESTED_SORTS).add(sort));
-for (String name : KEYS) {
+        Stream.concat(page.nestedSorts(), aggregations.nestedSorts().stream())
+                .forEach(sort -> queries.withArrayProperty(NESTED_SORTS).add(sort));
+        for (String name : KEYS) {
             if (request.has(name)) {
                 queries.set(name, request.get(name));
             }
@@ -77,8 +78,13 @@ for (String name : KEYS) {
                 index,
                 queries.has(SLICE) ? Slice.narrow(query, queries.get(SLICE)) : query,
                 postFilter,
-                queries.get(FILTERS).valueStream().map(filter -> parser.within(new QueryParser.Level(""), () -> parser.parse(filter))).toList(),
-                details, NestedSort.filtersOf(parser, Json.scalars(NESTED_SORTS, queries.path(NESTED_SORTS)))); }
+                queries.get(FILTERS)
+                        .valueStream()
+                        .map(filter -> parser.within(new QueryParser.Level(""), () -> parser.parse(filter)))
+                        .toList(),
+                details,
+                Nested.sortFilters(parser, Json.scalars(NESTED_SORTS, queries.path(NESTED_SORTS))));
+    }
 
     /** The search as this state's mappings would have made it. */
     public Search update(Search search, Mappings mappings, ClusterState state, QueryString.Syntax syntax) {

@@ -1,6 +1,7 @@
 package dev.shardlog.query.queries;
 
 import dev.shardlog.runtime.WireName;
+
 /**
  * The reverse of {@link Nested}: what is, or lies within, an object that a query finds. It has that one's score.
  *

@@ -1,19 +1,36 @@
 package dev.shardlog.query.queries;
 
-import java.util.ArrayList;
-import dev.shardlog.runtime.Failure;
-import dev.shardlog.documents.values.Json;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shardlog.documents.mapping.Mapping;
-import dev.shardlog.query.hits.NestedHits;
+import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.NestedObjects;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+
 /** What has a nested object at a path, at any depth within it, that a query finds. */
 @WireName("Nested")
 public record Nested(String path, Query query, Scoring scoring) implements Query {
     /** How the scores of those objects make its own. */
-    public enum Scoring { AVG, MAX, MIN, SUM, NONE }
+    public enum Scoring {
+        AVG,
+        MAX,
+        MIN,
+        SUM,
+        NONE
+    }
+
+    /**
+     * Its {@code inner_hits}, whose options are yet to be read.
+     *
+     * @param level has what was read in the query
+     */
+    public record Listing(String name, QueryParser.Level level, Query query, JsonNode options) {}
 
     static Query parse(QueryParser parser, JsonNode options) {
         Json.allow("nested", options, "path", "query", "score_mode", "ignore_unmapped", "inner_hits", "boost");
@@ -30,13 +47,29 @@ public record Nested(String path, Query query, Scoring scoring) implements Query
         Query query = parser.within(inner, () -> parser.parse(options.get("query")));
         parser.named().putAll(inner.named());
         if (options.has("inner_hits")) {
-            parser.level().add(NestedHits.parse(parser, inner, query, options.get("inner_hits")));
+            parser.level()
+                    .add(new Listing(
+                            Json.scalar(
+                                    "name",
+                                    options.get("inner_hits").has("name")
+                                            ? options.at("/inner_hits/name")
+                                            : options.get("path")),
+                            inner,
+                            query,
+                            options.get("inner_hits")));
         }
         return new Nested(path, query, scoring);
     }
 
-    /** Reads the {@code nested} of a sort: the objects at its last path that count, with the filters of all its levels. */
-    public static Nested parseSort(QueryParser parser, JsonNode options) {
+    /** For the JSON of each of some sorts' {@code nested}, what the objects at its last path must match, with the filters of all its levels. */
+    public static Map<String, Query> sortFilters(QueryParser parser, List<String> options) {
+        Map<String, Query> filters = new TreeMap<>();
+        options.forEach(each ->
+                filters.computeIfAbsent(each, first -> parseSort(parser, Json.read(each.getBytes(UTF_8))).query));
+        return filters;
+    }
+
+    private static Nested parseSort(QueryParser parser, JsonNode options) {
         Nested outer = null;
         for (JsonNode level = options; ; level = level.get("nested")) {
             String path = level.get("path").asString();
@@ -45,9 +78,16 @@ public record Nested(String path, Query query, Scoring scoring) implements Query
             if (outer != null) {
                 all.add(new Enclosed(outer.path, outer.query));
             }
-            all.add(!parser.mapping().isNested(path) ? new MatchNone()
-                : filter.isMissingNode() ? new MatchAll() : parser.within(new QueryParser.Level(path), () -> parser.parse(filter)));
-            outer = new Nested(path, all.size() == 1 ? all.getFirst() : new Bool(List.of(), all, List.of(), List.of(), 0), Scoring.NONE);
+            all.add(
+                    !parser.mapping().isNested(path)
+                            ? new MatchNone()
+                            : filter.isMissingNode()
+                                    ? new MatchAll()
+                                    : parser.within(new QueryParser.Level(path), () -> parser.parse(filter)));
+            outer = new Nested(
+                    path,
+                    all.size() == 1 ? all.getFirst() : new Bool(List.of(), all, List.of(), List.of(), 0),
+                    Scoring.NONE);
             if (!level.has("nested")) {
                 return outer;
             }
@@ -56,9 +96,10 @@ public record Nested(String path, Query query, Scoring scoring) implements Query
 
     private static void checkPath(Mapping mapping, String path, String outer) {
         if (!mapping.isNested(path)) {
-            throw Failure.invalid(mapping.fields().containsKey(path)
-                    ? "[" + path + "] is not of type [nested]"
-                    : "there is no nested field [" + path + "]; see [ignore_unmapped]");
+            throw Failure.invalid(
+                    mapping.fields().containsKey(path)
+                            ? "[" + path + "] is not of type [nested]"
+                            : "there is no nested field [" + path + "]; see [ignore_unmapped]");
         }
         if (!NestedObjects.liesWithin(path, outer)) {
             throw Failure.invalid("[nested] for [" + path + "] cannot be within one for [" + outer + "]");

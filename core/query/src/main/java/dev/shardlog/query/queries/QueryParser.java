@@ -1,8 +1,5 @@
 package dev.shardlog.query.queries;
 
-import java.util.ArrayList;
-import dev.shardlog.query.hits.NestedHits;
-import java.util.function.Supplier;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
@@ -10,11 +7,13 @@ import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,21 +32,25 @@ public final class QueryParser {
     }
 
     /** What has been read within one {@code nested} query, or outside all. */
-public record Level(String path, Map<String, Query> named, List<NestedHits> innerHits) {
- public Level(String path) { this(path, new LinkedHashMap<>(), new ArrayList<>()); }
+    public record Level(String path, Map<String, Query> named, List<Nested.Listing> innerHits) {
+        public Level(String path) {
+            this(path, new LinkedHashMap<>(), new ArrayList<>());
+        }
 
- /** As in OpenSearch, what a query excludes lists nothing. */
-Level withoutInnerHits() { return new Level(path, named, new ArrayList<>()); }
+        /** As in OpenSearch, what a query excludes lists nothing. */
+        Level withoutInnerHits() {
+            return new Level(path, named, new ArrayList<>());
+        }
 
-void add(NestedHits list) {
-  if (innerHits.stream().anyMatch(other -> other.name().equals(list.name()))) {
-   throw Failure.invalid("two [inner_hits] have the name [" + list.name() + "]");
-  }
-  innerHits.add(list);
- }
-}
+        void add(Nested.Listing list) {
+            if (innerHits.stream().anyMatch(other -> other.name().equals(list.name()))) {
+                throw Failure.invalid("two [inner_hits] have the name [" + list.name() + "]");
+            }
+            innerHits.add(list);
+        }
+    }
 
-private final FieldQueries fields;
+    private final FieldQueries fields;
 
     private final QueryString.@Nullable Syntax syntax;
     private Level level = new Level("");
@@ -87,16 +90,23 @@ private final FieldQueries fields;
 
     /** The queries so far that have a {@code _name}. */
     public Map<String, Query> named() {
-        return level.named(); }
+        return level.named();
+    }
 
-public Level level() { return level; }
+    public Level level() {
+        return level;
+    }
 
-/** Reads queries for nested objects. */
-public <T> T within(Level inner, Supplier<T> reader) {
- Level outer = level;
- level = inner;
- try { return reader.get(); } finally { level = outer; }
-}
+    /** Reads queries for nested objects. */
+    public <T> T within(Level inner, Supplier<T> reader) {
+        Level outer = level;
+        level = inner;
+        try {
+            return reader.get();
+        } finally {
+            level = outer;
+        }
+    }
 
     /** Whether it has given a {@link QueryString}. */
     public boolean hasLeftUnread() {
@@ -161,7 +171,7 @@ public <T> T within(Level inner, Supplier<T> reader) {
             case "match_phrase" -> onField(kind, body, "query", MatchPhrase::parse);
             case "multi_match" -> Boost.around(new MultiMatchParser(fields).parse(body), body);
             case "nested" -> Boost.around(Nested.parse(this, body), body);
-case "prefix" -> onField(kind, body, "value", TermPrefix::parse);
+            case "prefix" -> onField(kind, body, "value", TermPrefix::parse);
             case "range" -> onField(kind, body, "value", RangeParser::parse);
             case "term" -> onField(kind, body, "value", ScoredTerm::parse);
             case "terms" -> Boost.around(Terms.parse(fields, body), body);

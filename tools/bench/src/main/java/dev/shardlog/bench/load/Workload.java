@@ -135,7 +135,8 @@ public final class Workload {
                 yield Write.of(op, index, id, fields.pad());
             }
             case DELETE -> Write.delete(index, id);
-            case DROP, CLAIM, SET_NESTED, ADD_NESTED -> throw new IllegalStateException(op + " is no part of a workload");
+            case DROP, CLAIM, SET_NESTED, ADD_NESTED ->
+                throw new IllegalStateException(op + " is no part of a workload");
         };
         return new Drawn(shard, write);
     }
