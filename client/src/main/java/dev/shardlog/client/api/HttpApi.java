@@ -85,8 +85,7 @@ public final class HttpApi implements AutoCloseable {
     }
 
     private final HttpConnections http;
-    private final List<Endpoint> endpoints;
-    private final AtomicInteger turn = new AtomicInteger();
+    private final Endpoints endpoints;
     private final ReadPace pace = new ReadPace();
 
     /** Takes the base URLs of any of the writers and indexers. */
@@ -108,7 +107,7 @@ public final class HttpApi implements AutoCloseable {
         this.http = new HttpConnections("https".equals(urls.getFirst().getScheme()) ? Tls.client(trust) : Tls.OFF);
         try {
             this.endpoints =
-                    urls.stream().map(url -> new Endpoint(http, url, token)).toList();
+                    new Endpoints(urls.stream().map(url -> new Endpoint(http, url, token)).toList());
         } catch (Failure wrongUrl) {
             http.close();
             throw wrongUrl;
@@ -399,24 +398,11 @@ public final class HttpApi implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> spread(Call call) {
-        List<Endpoint> usable = new ArrayList<>();
-        List<Endpoint> suspects = new ArrayList<>();
-        endpoints.forEach(endpoint -> (endpoint.usable() ? usable : suspects).add(endpoint));
-        int first = turn.getAndIncrement();
-        Collections.rotate(usable, -first);
-        Collections.rotate(suspects, -first);
-        if (call.hedged() && usable.size() > 1) {
-            // A slow node gathers unanswered reads, and then loses its turn to one at random.
-            int other = ThreadLocalRandom.current().nextInt(1, usable.size());
-            if (usable.getFirst().reads.get() > 2 * usable.get(other).reads.get() + 1) {
-                Collections.swap(usable, 0, other);
-            }
-        }
-        usable.addAll(suspects);
+        List<Endpoint> order = call.hedged() ? endpoints.forRead() : endpoints.inTurn();
         long startNs = System.nanoTime();
         AtomicBoolean ended = new AtomicBoolean();
         CompletableFuture<byte[]> answer =
-                attempt(call, usable, MAX_ANSWERED_ATTEMPTS, ended).whenComplete((body, error) -> ended.set(true));
+                attempt(call, order, MAX_ANSWERED_ATTEMPTS, ended).whenComplete((body, error) -> ended.set(true));
         return call.hedged() ? answer.whenComplete((body, error) -> pace.ended(System.nanoTime() - startNs)) : answer;
     }
 
@@ -435,6 +421,7 @@ public final class HttpApi implements AutoCloseable {
         AtomicBoolean movedOn = new AtomicBoolean();
         IntConsumer moveOn = refusals -> {
             if (!ended.get() && movedOn.compareAndSet(false, true)) {
+                endpoints.demote(endpoint);
                 attempt(call, rest, refusals, ended).whenComplete((body, error) -> {
                     if (error == null) {
                         result.complete(body);
