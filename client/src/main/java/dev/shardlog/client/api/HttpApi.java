@@ -15,17 +15,13 @@ import dev.shardlog.runtime.Principal;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -106,8 +102,8 @@ public final class HttpApi implements AutoCloseable {
         }
         this.http = new HttpConnections("https".equals(urls.getFirst().getScheme()) ? Tls.client(trust) : Tls.OFF);
         try {
-            this.endpoints =
-                    new Endpoints(urls.stream().map(url -> new Endpoint(http, url, token)).toList());
+            this.endpoints = new Endpoints(
+                    urls.stream().map(url -> new Endpoint(http, url, token)).toList());
         } catch (Failure wrongUrl) {
             http.close();
             throw wrongUrl;

@@ -1,6 +1,7 @@
 package dev.shardlog.reader;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
@@ -8,10 +9,12 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Asks a writer for the tails of those shards that it believes to be its own. It may have been deposed unawares. */
+@Compact
 @WireName("writer.claim-tails")
 public record ClaimTails(List<Integer> shards) implements Request<ClaimTails.Claims> {
     public record Claim(int shard, int epoch, long tail) {}
 
+    @Compact
     public record Claims(List<Claim> claims) {
         /**
          * By shard, the tails whose epochs still stand in a state. Each covers every write that was acknowledged before

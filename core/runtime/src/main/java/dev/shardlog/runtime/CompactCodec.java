@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +132,8 @@ final class CompactCodec {
             return named("constant", List.of(constants), List.of(constants));
         }
         if (raw.isSealed()) {
-            List<Class<?>> kinds = Arrays.stream(raw.getPermittedSubclasses())
+            List<Class<?>> kinds = recordsOf(raw)
+                    .distinct()
                     .sorted(Comparator.comparing(Wire::nameOf))
                     .toList();
             List<Form> forms = new ArrayList<>();
@@ -153,6 +155,12 @@ final class CompactCodec {
             return around(raw == List.class ? "list" : "map", within);
         }
         return named(PLAIN.getOrDefault(raw, raw.getName()), List.of(), List.of());
+    }
+
+    private static Stream<Class<?>> recordsOf(Class<?> type) {
+        return type.isSealed()
+                ? Arrays.stream(type.getPermittedSubclasses()).flatMap(CompactCodec::recordsOf)
+                : Stream.of(type);
     }
 
     /** A record may hold its own type, so it is listed before its components are looked at. */

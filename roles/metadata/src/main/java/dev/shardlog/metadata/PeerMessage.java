@@ -1,8 +1,6 @@
 package dev.shardlog.metadata;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shardlog.cluster.feed.Transfers.Piece;
-import dev.shardlog.metadata.Image.Entry;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * MicroRaft's messages as records. {@code round} numbers a round of linearizable reads, and {@code flow} lets the leader
  * match a reply to its request.
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 sealed interface PeerMessage {
     /** Travels as the answer to the request that caused it. */
     sealed interface Reply extends PeerMessage {}
@@ -32,8 +29,9 @@ sealed interface PeerMessage {
     @WireName("Stand")
     record Stand(int term, Image.Tip tip) implements PeerMessage {}
 
+    /** Each entry is encoded by name, so that a later release may add to it. */
     @WireName("AppendEntries")
-    record AppendEntries(int term, Image.Tip previous, List<Entry> entries, long committed, long round, long flow)
+    record AppendEntries(int term, Image.Tip previous, List<byte[]> entries, long committed, long round, long flow)
             implements PeerMessage {}
 
     @WireName("Appended")

@@ -14,6 +14,7 @@ import dev.shardlog.metadata.PeerMessage.PreVote;
 import dev.shardlog.metadata.PeerMessage.Vote;
 import dev.shardlog.metadata.PeerMessage.WantSnapshot;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Wire;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
@@ -99,7 +100,10 @@ final class RaftCodec {
                 new AppendEntries(
                         term,
                         new Tip(append.getPreviousLogTerm(), append.getPreviousLogIndex()),
-                        append.getLogEntries().stream().map(RaftCodec::entry).toList(),
+                        append.getLogEntries().stream()
+                                .map(RaftCodec::entry)
+                                .map(Wire::encode)
+                                .toList(),
                         append.getCommitIndex(),
                         append.getQuerySequenceNumber(),
                         append.getFlowControlSequenceNumber());
@@ -179,7 +183,9 @@ final class RaftCodec {
                         .setTerm(append.term())
                         .setPreviousLogTerm(append.previous().term())
                         .setPreviousLogIndex(append.previous().index())
-                        .setLogEntries(logEntries(append.entries()))
+                        .setLogEntries(logEntries(append.entries().stream()
+                                .map(bytes -> Wire.decode(bytes, Entry.class))
+                                .toList()))
                         .setCommitIndex(append.committed())
                         .setQuerySequenceNumber(append.round())
                         .setFlowControlSequenceNumber(append.flow())

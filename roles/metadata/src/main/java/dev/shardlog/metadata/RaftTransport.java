@@ -8,6 +8,7 @@ import dev.shardlog.cluster.feed.Transfers.Piece;
 import dev.shardlog.metadata.PeerMessage.OfferSnapshot;
 import dev.shardlog.metadata.PeerMessage.Reply;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
@@ -36,10 +37,12 @@ import org.slf4j.LoggerFactory;
 final class RaftTransport implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(RaftTransport.class);
 
+    @Compact
     @WireName("metadata.raft-call")
     record RaftCall(Address from, long run, Address to, PeerMessage message) implements Request<RaftAnswer> {}
 
     /** {@code flushNs} is how long the sender's disk usually takes. */
+    @Compact
     record RaftAnswer(@Nullable PeerMessage reply, long flushNs) {}
 
     private final Loop loop;

@@ -22,6 +22,7 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.metadata.RaftTransport.RaftCall;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Wire;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.io.IOException;
@@ -239,7 +240,7 @@ final class MetadataClientTest {
         Image.Tip tip = rig.survey(node, rig.addresses.get(follower)).tip();
         long leadersRun = rig.survey(node, rig.addresses.get(rig.leader())).run();
         PeerMessage gap = new PeerMessage.AppendEntries(
-                tip.term(), tip, List.of(new Image.Entry(9, tip.term(), Decision.NOTHING)), 0, 0, 0);
+                tip.term(), tip, List.of(Wire.encode(new Image.Entry(9, tip.term(), Decision.NOTHING))), 0, 0, 0);
         node.detach(node.network()
                 .call(
                         rig.addresses.get(follower),

@@ -5,6 +5,7 @@ import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.Testimony;
 import dev.shardlog.cluster.feed.Transfers.Piece;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -38,6 +39,7 @@ public final class MetadataProtocol {
      * @param leader the member that leads, as far as the sender knows; null in the feed
      * @param era that of {@code version}, in the leader's answer to a commit or a sync
      */
+    @Compact
     public record Delta(
             long version, List<Patch> patches, @Nullable Address leader, long era) {
         public Delta(long version, List<Patch> patches) {
@@ -78,6 +80,7 @@ public final class MetadataProtocol {
     public record CommitCommand(Command command, Stamp stamp, long since) implements Request<Outcome> {}
 
     /** To the leader, which answers once a majority has confirmed that it still leads. */
+    @Compact
     @WireName("metadata.sync-state")
     public record SyncState(long since) implements Request<Delta> {}
 
