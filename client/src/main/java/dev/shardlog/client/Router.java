@@ -356,7 +356,7 @@ public final class Router {
     }
 
     /** Any thread may call. */
-    Aliases aliases() {
+    public Aliases aliases() {
         return aliases;
     }
 

@@ -239,6 +239,20 @@ public final class HttpApi implements AutoCloseable {
         return done("DELETE", "/_cluster/nodes/" + escape(node), null);
     }
 
+    /** Starts to make {@code target} of an index as it was at a time in RFC 3339, or finds that job if it is running. */
+    public CompletableFuture<JobView> restore(String index, String at, String target) {
+        return json("PUT", "/_log/jobs/" + escape(target), Map.of("restore", index, "at", at), JobView.class);
+    }
+
+    /** Starts to move an alias to an empty index, with all its documents, or finds that job if it is running. */
+    public CompletableFuture<JobView> reindex(String alias, String target) {
+        return json("PUT", "/_log/jobs/" + escape(target), Map.of("reindex", alias), JobView.class);
+    }
+
+    public CompletableFuture<JobView.Listing> jobs() {
+        return json("GET", "/_log/jobs", null, JobView.Listing.class);
+    }
+
     public CompletableFuture<BackendList> backends() {
         return json("GET", "/_log/backends", null, BackendList.class);
     }

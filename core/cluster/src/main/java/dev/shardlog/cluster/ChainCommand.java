@@ -64,10 +64,15 @@ public sealed interface ChainCommand extends Command {
                 throw Failure.conflict("the retention has been raised");
             }
             Set<Integer> uncovered = draft.replaysOldLog() ? Set.of() : SnapshotPointers.uncovered(draft.before);
-            keep.stream()
-                    .filter(id -> !uncovered.contains(id.shard()))
-                    .forEach(id ->
-                            draft.changeChain(id.shard(), chain -> chain.trim(id, draft.before.needed(id.shard()))));
+            Bases bases = Bases.of(draft.before);
+            for (SegmentId id : keep) {
+                long needed = Math.min(
+                        draft.before.needed(id.shard()),
+                        draft.replaysOldLog() ? Long.MAX_VALUE : bases.needed(id.shard()));
+                if (!uncovered.contains(id.shard())) {
+                    draft.changeChain(id.shard(), chain -> chain.trim(id, needed));
+                }
+            }
         }
     }
 }

@@ -14,7 +14,10 @@ public final class SnapshotPointers {
     public static final String PREFIX = "snapshots/";
 
     /** The part of a pointer that is read here. */
-    record Standing(boolean damaged, long @Nullable [] positions) {}
+    record Standing(
+            boolean damaged,
+            long @Nullable [] positions,
+            @Nullable String manifest) {}
 
     private SnapshotPointers() {}
 
@@ -22,9 +25,14 @@ public final class SnapshotPointers {
         return PREFIX + partition.id();
     }
 
-    static boolean isDamaged(ClusterState state, Partition partition) {
+    static @Nullable Standing of(ClusterState state, Partition partition) {
         Stored stored = state.values().get(keyOf(partition));
-        return stored != null && Wire.decode(stored.bytes(), Standing.class).damaged();
+        return stored == null ? null : Wire.decode(stored.bytes(), Standing.class);
+    }
+
+    static boolean isDamaged(ClusterState state, Partition partition) {
+        Standing snapshot = of(state, partition);
+        return snapshot != null && snapshot.damaged();
     }
 
     /** Where a new replica of a partition starts to read a shard. Until it has a snapshot, a new partition starts from the old one's. */

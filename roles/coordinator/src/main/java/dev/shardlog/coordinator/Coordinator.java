@@ -86,6 +86,7 @@ public final class Coordinator {
         Trimmer trimmer = new Trimmer();
         metadata.onChange(() -> trimmer.observe(metadata.state(), loop.nowNs()));
         loop.every(TRIM_EVERY, new Duty(state -> trimmer.count(state, loop.nowNs()))::run);
+        loop.every(TRIM_EVERY, new Duty(state -> trimmer.keepBases(state, loop.nowNs(), metadata.nowMicros()))::run);
         loop.every(TRIM_EVERY, new Duty(state -> trimmer.trim(state, loop.nowNs()))::run);
     }
 

@@ -1,5 +1,6 @@
 package dev.shardlog.coordinator;
 
+import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Counts the cluster's {@link ElapsedTime}, and drops the segments whose retention has passed by it and which no consumer needs. */
+/** Counts the cluster's {@link ElapsedTime}, and drops the segments whose retention has passed by it and which no consumer or restore needs. */
 final class Trimmer {
     private final ElapsedTime elapsed = new ElapsedTime();
 
@@ -26,6 +27,11 @@ final class Trimmer {
         return isDue && state.isCreated() ? Optional.of(new SegmentAges(state, nowMillis).commit()) : Optional.empty();
     }
 
+    /** Keeps a snapshot from time to time as a base for restores, and lets the old ones go. */
+    Optional<Command> keepBases(ClusterState state, long nowNs, long nowMicros) {
+        return new Bases(state, elapsed.count(state, nowNs)).upkeep(nowMicros).map(Command.class::cast);
+    }
+
     /** Call with each new state, or the time until the next plan is not counted. */
     void observe(ClusterState state, long nowNs) {
         var _ = elapsed.count(state, nowNs);
@@ -35,12 +41,15 @@ final class Trimmer {
     Optional<Command> trim(ClusterState state, long nowNs) {
         SegmentAges ages = new SegmentAges(state, elapsed.count(state, nowNs));
         Set<Integer> uncovered = SnapshotPointers.uncovered(state);
+        Bases bases = Bases.of(state);
         List<SegmentId> keep = state.shardNumbers().stream()
                 .filter(shard -> !uncovered.contains(shard))
                 .map(ages::firstRetained)
                 .filter(id -> {
                     Chain chain = state.shard(id.shard()).chain();
-                    return chain.trim(id, state.needed(id.shard())).segments().size()
+                    return chain.trim(id, Math.min(state.needed(id.shard()), bases.needed(id.shard())))
+                                    .segments()
+                                    .size()
                             < chain.segments().size();
                 })
                 .toList();

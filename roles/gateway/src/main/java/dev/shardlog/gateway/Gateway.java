@@ -35,6 +35,7 @@ import dev.shardlog.gateway.http.Permission;
 import dev.shardlog.gateway.http.ReadAdmission;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
+import dev.shardlog.gateway.jobs.Jobs;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
 import dev.shardlog.gateway.log.ProducerEndpoints;
 import dev.shardlog.gateway.log.RecordEndpoints;
@@ -219,6 +220,7 @@ public final class Gateway implements HttpServer.Handler {
         routes.add(READ, "GET,POST /{index}/_refresh", replicas::refresh, IndexSelection.inertAnd());
         new CreationCheck(search.documents()).start();
         IndexClient indexes = new IndexClient(search.documents(), new DropLog(cluster));
+        new Jobs(cluster, search, indexes, offload).addTo(routes, operators);
         IndexEndpoints.addTo(routes, operators, indexes);
         new StatsEndpoints(indexes, search.searching()).addTo(routes, admission);
         new GetEndpoints(search.documents(), offload).addTo(routes, admission);
@@ -305,7 +307,9 @@ public final class Gateway implements HttpServer.Handler {
 
     private static boolean changesConsumersOrSettings(RouteTable.Match match) {
         return (match.route().contains("/_log/consumers/") && !match.route().endsWith("/_commit"))
-                || (match.permission() == OPERATE && match.route().endsWith("/_log/settings"));
+                || (match.permission() == OPERATE
+                        && (match.route().endsWith("/_log/settings")
+                                || match.route().contains("/_log/jobs/")));
     }
 
     private Failure explained(Permission permission, Failure failure) {

@@ -17,6 +17,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.status.Preflight;
+import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.Excerpt;
@@ -332,6 +333,11 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
                 answers,
                 () -> shards.stream().collect(Collectors.toMap(shard -> shard, shard ->
                         (long) logs.get(shard).size())));
+    }
+
+    @Override
+    public long aliasesVersion() {
+        return AliasHistory.storedVersion(state());
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Subscription;
+import dev.shardlog.indexer.replay.Replays;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Condition;
@@ -50,11 +51,11 @@ final class HostedPartitions {
     private boolean passing;
     private Map<String, Long> figures = Map.of();
 
-    HostedPartitions(IndexerContext around) {
+    HostedPartitions(IndexerContext around, Replays replays) {
         this.around = around;
         this.loop = around.loop();
         loop.every(PASS_PERIOD, this::pass);
-        loop.every(TIDY_PERIOD, this::tidy);
+        loop.every(TIDY_PERIOD, () -> tidy(replays));
         measureRoom();
     }
 
@@ -192,10 +193,11 @@ final class HostedPartitions {
     }
 
     /** Deletes the folders of partitions that were taken from this node while it was down. */
-    private void tidy() {
+    private void tidy(Replays replays) {
         loop.detach(onChores(around.folders()::list)
                 .thenCompose(folders -> around.metadata().sync().thenAccept(state -> {
                     follow(around.metadata().state());
+                    replays.tidy(folders);
                     // Metadata that has never given out an id, such as an empty store's, says nothing about it.
                     folders.stream()
                             .filter(id -> id < layout.unusedId() && !hosted.containsKey(id))

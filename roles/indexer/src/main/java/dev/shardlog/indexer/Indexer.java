@@ -11,6 +11,7 @@ import dev.shardlog.index.files.PageCache;
 import dev.shardlog.indexer.apply.DetailRoom;
 import dev.shardlog.indexer.apply.RecentSources;
 import dev.shardlog.indexer.log.LogSource;
+import dev.shardlog.indexer.replay.Replays;
 import dev.shardlog.indexer.replica.Replica;
 import dev.shardlog.indexer.resources.FieldMemory;
 import dev.shardlog.indexer.resources.IndexFolders;
@@ -24,6 +25,7 @@ import dev.shardlog.indexer.upkeep.RetiredSnapshots;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.query.messages.RejectionMessages;
+import dev.shardlog.query.messages.ReplayMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.plan.Search;
@@ -114,7 +116,8 @@ public final class Indexer {
                 new LongAdder(),
                 rejected);
         this.presence = presence;
-        this.hosted = new HostedPartitions(around);
+        Replays replays = new Replays(around);
+        this.hosted = new HostedPartitions(around, replays);
         this.searches = new Searches(
                 around,
                 new SearchWorkers(loop, tuning.searchWorkers(), () -> behind),
@@ -175,6 +178,7 @@ public final class Indexer {
                 list -> hosted.ofShard(list.shard()).replica().rejections().list(list));
         loop.every(TICK, this::tick);
         new RetiredSnapshots(around).start();
+        network.serve(ReplayMessages.Read.class, replays::read);
     }
 
     /** For the rest of its process to share. Any thread may call. */

@@ -14,6 +14,7 @@ import dev.shardlog.cli.operate.DeclareLostCommand;
 import dev.shardlog.cli.operate.DrainCommand;
 import dev.shardlog.cli.operate.FallbackCommand;
 import dev.shardlog.cli.operate.HistoryCommand;
+import dev.shardlog.cli.operate.JobCommand;
 import dev.shardlog.cli.operate.RemoveCommand;
 import dev.shardlog.cli.operate.SetCommand;
 import dev.shardlog.cli.operate.StatusCommand;
@@ -59,6 +60,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             FallbackCommand.class,
             ConsumersCommand.class,
             LoadCommand.class,
+            JobCommand.Restore.class,
+            JobCommand.Reindex.class,
             BenchCommand.class,
             BenchMergeCommand.class,
             InitCommand.class,

@@ -13,8 +13,8 @@ public record Capacity(int indexes, long fields) {
     public static final int MAX_INDEXES = 1000;
     public static final int MAX_FIELDS = 400_000;
 
-    /** Deleted mappings are kept for some minutes. Those beyond this many fields take room until they are gone. */
-    private static final int FREE_DELETED_FIELDS = MAX_FIELDS / 2;
+    /** Deleted mappings are kept for some minutes at least. Those beyond this many fields take room until they are gone. */
+    static final int FREE_DELETED_FIELDS = MAX_FIELDS / 2;
 
     public static Capacity of(ClusterState state) {
         int indexes = 0;

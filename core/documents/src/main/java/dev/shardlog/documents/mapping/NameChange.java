@@ -33,6 +33,7 @@ public final class NameChange {
     private final Set<String> removals = new TreeSet<>();
     private final Set<String> created = new TreeSet<>();
     private final Set<String> deleted = new TreeSet<>();
+    private final Set<String> fenced = new TreeSet<>();
     private @Nullable Map<String, Set<String>> aliasesByIndex;
     private @Nullable List<String> allIndexes;
     private long @Nullable [] heldAt;
@@ -89,6 +90,19 @@ public final class NameChange {
         targets(alias).put(target.index(), target);
     }
 
+    /** Makes another command part of this change. */
+    public void include(Command.Put other) {
+        expected.putAll(other.expected());
+        writes.putAll(other.writes());
+        removals.addAll(other.removals());
+    }
+
+    /** Gives the aliases a new version while this name is held. From the commit on, no write to it that was sent before is logged. */
+    public void fence(String name) {
+        fenced.add(name);
+        AliasHistory.advance(state, writes);
+    }
+
     /** Returns whether the index had it, after the changes so far. */
     public boolean removeAlias(String alias, String index) {
         requireIndex(index);
@@ -121,6 +135,7 @@ public final class NameChange {
             names.add(requireNonNullElse(
                     Names.writeIndex(name, Names.of(state, name).targets()), name));
         }
+        names.addAll(fenced);
         return names;
     }
 

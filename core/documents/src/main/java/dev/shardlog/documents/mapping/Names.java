@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * names/NAME       a {@link Name}, kept for good
  * clearing/NAME    the producer of the drops, while some shard may still lack the one that began this generation
- * retired/SCOPE    when, in microseconds, the mapping of a deleted index may go
+ * retired/SCOPE    a {@link Retirement}, while the mapping of a deleted index is kept
  * names-turn       empty; rewritten with each change to those, so that changes take turns
  * </pre>
  */
@@ -68,7 +68,7 @@ public final class Names {
         return mark < 0 ? scope : scope.substring(0, mark);
     }
 
-    static int generationOf(String scope) {
+    public static int generationOf(String scope) {
         int mark = scope.indexOf('#');
         return mark < 0 ? 0 : Integer.parseInt(scope.substring(mark + 1));
     }

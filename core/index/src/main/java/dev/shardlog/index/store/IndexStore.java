@@ -615,7 +615,11 @@ public final class IndexStore {
 
     /** Captures a shard as it is now, for hashing on another thread. */
     public ShardDigest digest(int shard) {
-        return new ShardDigest(shard, TableCopy.of(shown, pending, false));
+        return new ShardDigest(shard, copyTable());
+    }
+
+    TableCopy copyTable() {
+        return TableCopy.of(shown, pending, false);
     }
 
     /** Any thread may call. */

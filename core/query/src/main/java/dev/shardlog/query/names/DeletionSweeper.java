@@ -1,5 +1,6 @@
 package dev.shardlog.query.names;
 
+import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.SnapshotPointers;
@@ -46,6 +47,9 @@ final class DeletionSweeper {
     }
 
     private CompletableFuture<?> advance(ClusterState state) {
+        if (state.shards().stream().anyMatch(shard -> !shard.chain().gaps().isEmpty()) && Bases.areKept(state)) {
+            return Done.now(); // A restore may cross that gap from an older base.
+        }
         if (logged == null) {
             return findLogged(state);
         }

@@ -5,6 +5,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.mapping.Retirement;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Done;
@@ -92,7 +93,9 @@ final class DropFinisher {
         return new Command.Put(
                 Map.of(Names.CLEARING + name, clearingVersion),
                 access.metadata.state().values().containsKey(guard)
-                        ? Map.of(Names.RETIRED + scope, new byte[0])
+                        ? Map.of(
+                                Names.RETIRED + scope,
+                                Retirement.encode(access.metadata.state(), access.metadata.nowMicros()))
                         : Map.of(),
                 List.of(Names.CLEARING + name));
     }
@@ -103,9 +106,12 @@ final class DropFinisher {
         List<String> removals = new ArrayList<>();
         long chars = 0;
         retiredNs.keySet().retainAll(state.values(Names.RETIRED).keySet());
+        Set<String> restorable = Retirement.restorable(state);
         for (Map.Entry<String, Stored> retired : state.values(Names.RETIRED).entrySet()) {
             long sinceNs = retiredNs.computeIfAbsent(retired.getKey(), key -> access.loop.nowNs());
-            if (chars < SWEPT_CHARS && access.loop.hasElapsed(sinceNs, Limits.KEY_LIFETIME)) {
+            if (chars < SWEPT_CHARS
+                    && !restorable.contains(retired.getKey())
+                    && access.loop.hasElapsed(sinceNs, Limits.KEY_LIFETIME)) {
                 String scope = retired.getKey().substring(Names.RETIRED.length());
                 String guard = Mappings.INDEXES + scope;
                 expected.put(guard, state.versionOf(guard));

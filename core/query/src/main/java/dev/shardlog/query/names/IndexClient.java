@@ -67,6 +67,12 @@ public final class IndexClient {
         CompletableFuture<ClusterState> commit(Command command, Duration patience);
     }
 
+    /** What a change of names does after its writers have stopped, and before it is committed. It may be run again. */
+    public interface HeldStep {
+        /** @param positions by shard; every write to the held names lies below */
+        CompletableFuture<?> run(Map<Integer, Long> positions);
+    }
+
     private final Access access;
     private final DocumentClient documents;
     private final NameChanger changer;
@@ -100,6 +106,11 @@ public final class IndexClient {
     /** The same client, for one request: with its caller's rights, and its way to commit. */
     public IndexClient by(Principal caller, Committer committer) {
         return new IndexClient(documents, changer, earlier, caller, committer);
+    }
+
+    /** Any change of names, at most once. The plan is made anew for each state that it is tried on. */
+    public CompletableFuture<Done> change(Consumer<NameChange> plan, HeldStep step) {
+        return changer.change(committer, plan, step);
     }
 
     /** {@code PUT /INDEX}. */

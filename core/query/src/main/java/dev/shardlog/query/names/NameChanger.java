@@ -43,9 +43,13 @@ final class NameChanger {
 
     /** A plan that misses an index, has a pattern, or gives an alias a name that seems free, needs {@link DocumentClient#awaitIndexes every index}. */
     CompletableFuture<Done> change(IndexClient.Committer by, Consumer<NameChange> plan) {
+        return change(by, plan, positions -> Done.now());
+    }
+
+    CompletableFuture<Done> change(IndexClient.Committer by, Consumer<NameChange> plan, IndexClient.HeldStep step) {
         return access.read(state -> !Creations.areComplete(state) && mayMeetNewIndex(plan, state))
                 .thenCompose(wait -> wait ? documents.awaitIndexes() : Done.now())
-                .thenCompose(ready -> carryOut(by, plan));
+                .thenCompose(ready -> carryOut(by, plan, step));
     }
 
     private static boolean mayMeetNewIndex(Consumer<NameChange> plan, ClusterState state) {
@@ -57,9 +61,10 @@ final class NameChanger {
     }
 
     /** It plans again only after a commit is known to have lost. One whose outcome is unknown ends the request. */
-    private CompletableFuture<Done> carryOut(IndexClient.Committer by, Consumer<NameChange> plan) {
+    private CompletableFuture<Done> carryOut(
+            IndexClient.Committer by, Consumer<NameChange> plan, IndexClient.HeldStep step) {
         Consumer<NameChange> pinned = pinned(plan);
-        return access.persist(() -> access.metadata.sync().thenCompose(state -> attempt(by, pinned, state)))
+        return access.persist(() -> access.metadata.sync().thenCompose(state -> attempt(by, pinned, step, state)))
                 .exceptionallyCompose(NameChanger::refuse)
                 .thenCompose(commit -> commit.outcome()
                         .thenCompose(state -> commit.change().namesToHold().isEmpty()
@@ -88,7 +93,8 @@ final class NameChanger {
         return change;
     }
 
-    private CompletableFuture<Commit> attempt(IndexClient.Committer by, Consumer<NameChange> plan, ClusterState state) {
+    private CompletableFuture<Commit> attempt(
+            IndexClient.Committer by, Consumer<NameChange> plan, IndexClient.HeldStep step, ClusterState state) {
         NameChange first = planned(plan, state);
         Set<String> names = first.namesToHold();
         if (names.isEmpty()) {
@@ -98,13 +104,14 @@ final class NameChanger {
         var _ = first.command(new ProducerId(0, 0));
         return holder.whileHeld(
                 names,
-                (hold, positions) -> access.persist(() -> access.metadata
-                        .sync()
-                        .thenCompose(settled -> hold.standsIn(settled)
-                                        && names.containsAll(
-                                                planned(plan, settled).namesToHold())
-                                ? commitInTurn(by, plan.andThen(change -> change.use(hold, positions)), names)
-                                : attempt(by, plan, settled))));
+                (hold, positions) -> step.run(positions)
+                        .thenCompose(done -> access.persist(() -> access.metadata
+                                .sync()
+                                .thenCompose(settled -> hold.standsIn(settled)
+                                                && names.containsAll(
+                                                        planned(plan, settled).namesToHold())
+                                        ? commitInTurn(by, plan.andThen(change -> change.use(hold, positions)), names)
+                                        : attempt(by, plan, step, settled)))));
     }
 
     private CompletableFuture<Commit> commitInTurn(

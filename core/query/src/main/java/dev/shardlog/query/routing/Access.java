@@ -23,7 +23,7 @@ public final class Access {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
     public final Loop loop;
-    final Network network;
+    public final Network network;
     public final Metadata metadata;
 
     /** The node that the clients run in, whose zone they prefer. */

@@ -28,6 +28,9 @@ public interface ClusterCalls {
     /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. */
     CompletableFuture<?> release(long version, long deadlineNs);
 
+    /** No {@link #append} has gone by a later version of the aliases. A writer may have told of it before the metadata. */
+    long aliasesVersion();
+
     /** A producer's last entry in a shard. */
     CompletableFuture<LastEntries.Last> lastEntry(ProducerId producer, int shard, long deadlineNs);
 

@@ -64,6 +64,11 @@ public final class NetworkCalls implements ClusterCalls {
     }
 
     @Override
+    public long aliasesVersion() {
+        return router.aliases().version();
+    }
+
+    @Override
     public CompletableFuture<LastEntries.Last> lastEntry(ProducerId producer, int shard, long deadlineNs) {
         return router.lastEntry(producer, shard, deadlineNs);
     }

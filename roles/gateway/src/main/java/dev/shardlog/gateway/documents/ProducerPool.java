@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  * <p>A sequence is the time of its request. It therefore lies above that of every producer that a shard has forgotten,
  * however many come and go, and no shard takes a pooled producer for expired.
  */
-final class ProducerPool {
+public final class ProducerPool {
     static final int MAX_BORROWED = 2048;
 
     /** Shards forget a producer that sends them nothing for a day. */
@@ -23,19 +23,19 @@ final class ProducerPool {
 
     private static final long SLACK_MICROS = TimeUnit.SECONDS.toMicros(1);
 
-    record Turn(ProducerId producer, long sequence, long issuedNs) {}
+    public record Turn(ProducerId producer, long sequence, long issuedNs) {}
 
     private final Loop loop;
     private final LongSupplier clock;
     private final ArrayDeque<Turn> idle = new ArrayDeque<>();
     private int borrowed;
 
-    ProducerPool(Loop loop, LongSupplier clock) {
+    public ProducerPool(Loop loop, LongSupplier clock) {
         this.clock = clock;
         this.loop = loop;
     }
 
-    Turn borrow() {
+    public Turn borrow() {
         if (borrowed == MAX_BORROWED) {
             throw new Failure(Failure.Kind.OVERLOADED, "the node is logging " + MAX_BORROWED + " requests");
         }
@@ -53,7 +53,7 @@ final class ProducerPool {
     }
 
     /** @param expired whether some shard had forgotten the producer, as it then has others of its age */
-    void giveBack(Turn turn, boolean expired) {
+    public void giveBack(Turn turn, boolean expired) {
         borrowed--;
         if (expired) {
             idle.clear();

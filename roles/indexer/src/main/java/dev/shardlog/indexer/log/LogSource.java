@@ -10,6 +10,7 @@ import dev.shardlog.reader.RelayedReader;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,11 @@ public interface LogSource {
     /** Waits a while at the tail, and then gives an empty slice. Fails with {@code GONE} below the head. */
     CompletableFuture<Slice> read(int shard, long from, int maxBytes);
 
+    /** The same, for a read of history that no other copy shares. */
+    default CompletableFuture<Slice> readPast(int shard, long from, int maxBytes) {
+        return read(shard, from, maxBytes);
+    }
+
     /** Each is at or past every write acknowledged before the call. Shards with no confirmed writer are absent. */
     CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards);
 
@@ -64,7 +70,16 @@ public interface LogSource {
         return new LogSource() {
             @Override
             public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
-                return tail.read(shard, from, maxBytes).thenApply(Slice::of).exceptionally(error -> {
+                return sliceOf(tail.read(shard, from, maxBytes), shard, from);
+            }
+
+            @Override
+            public CompletableFuture<Slice> readPast(int shard, long from, int maxBytes) {
+                return sliceOf(reader.read(shard, from, maxBytes, Duration.ofSeconds(1)), shard, from);
+            }
+
+            private CompletableFuture<Slice> sliceOf(CompletableFuture<Page> read, int shard, long from) {
+                return read.thenApply(Slice::of).exceptionally(error -> {
                     Failure failure = Failure.of(error);
                     Gap gap = metadata.state().shard(shard).chain().gapAt(from);
                     if (gap == null) {

@@ -462,9 +462,12 @@ public final class Recovery {
         return new Opened(store, new Applier(partition, store, around.mappings()), passedOver);
     }
 
+    /** A write's outcome must not depend on the layout, so a shard has the same room in every partition. */
+    public static long mostDocuments(ClusterState state, List<Integer> shards) {
+        return StoreOptions.MOST_DOCUMENTS / Math.min(state.shards().size(), MOST_SHARES) * shards.size();
+    }
+
     private StoreOptions options(ClusterState state, FieldRoom fieldRoom) {
-        // A write's outcome must not depend on the layout, so a shard has the same room in every partition.
-        long mostInShard = StoreOptions.MOST_DOCUMENTS / Math.min(state.shards().size(), MOST_SHARES);
         return new StoreOptions(
                 state.settings().id(),
                 partition.shards(),
@@ -473,7 +476,7 @@ public final class Recovery {
                 2 * bufferBytes,
                 around.tuning().changedBytes(bufferBytes),
                 around.fields().mostFieldsInMerge(),
-                mostInShard * partition.shards().size(),
+                mostDocuments(state, partition.shards()),
                 fieldRoom);
     }
 

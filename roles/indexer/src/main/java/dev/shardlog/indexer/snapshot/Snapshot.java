@@ -1,6 +1,8 @@
 package dev.shardlog.indexer.snapshot;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.cluster.Base;
+import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
@@ -53,19 +55,24 @@ public record Snapshot(
         return stored == null ? null : Wire.decode(stored.bytes(), Snapshot.class);
     }
 
-    /** The objects of every partition's snapshot, as far as this bucket has its manifest. It needs no listing. */
+    /** The objects of every partition's snapshot and of every base, as far as this bucket has its manifest. It needs no listing. */
     public static CompletableFuture<List<String>> objectKeys(ClusterState state, Bucket bucket) {
-        return Futures.all(state.values(PREFIX).values().stream()
-                        .map(stored -> Wire.decode(stored.bytes(), Snapshot.class))
-                        .filter(snapshot -> !snapshot.damaged)
-                        .map(snapshot -> bucket.get(snapshot.manifest)
+        Stream<String> current = state.values(PREFIX).values().stream()
+                .map(stored -> Wire.decode(stored.bytes(), Snapshot.class))
+                .filter(snapshot -> !snapshot.damaged)
+                .map(Snapshot::manifest);
+        return Futures.all(Stream.concat(current, Bases.of(state).all().stream().map(Base::manifest))
+                        .map(manifest -> bucket.get(manifest)
                                 .thenApply(found -> found.stream()
                                         .flatMap(bytes -> Stream.concat(
-                                                Stream.of(snapshot.manifest),
+                                                Stream.of(manifest),
                                                 SnapshotManifest.decode(bytes).packKeys().stream()))))
                         .toList())
-                .thenApply(keys ->
-                        keys.stream().flatMap(Function.identity()).sorted().toList());
+                .thenApply(keys -> keys.stream()
+                        .flatMap(Function.identity())
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 
     /** Points the metadata at this snapshot, unless the pointer has changed since that version. */
@@ -92,6 +99,11 @@ public record Snapshot(
     /** Says that an object is absent or wrong, which is also how a snapshot looks once a newer one has replaced it. */
     public static Failure unusable(String why) {
         return new Failure(Failure.Kind.GONE, why);
+    }
+
+    /** Whether a failure shows that an object will never be read again. */
+    static boolean isLost(Failure failure) {
+        return failure.kind() == Failure.Kind.GONE && !failure.label().equals(UNREADABLE);
     }
 
     /** Says that the store answers, but not with this object. Stores say the same when they are busy and when it is damaged. */

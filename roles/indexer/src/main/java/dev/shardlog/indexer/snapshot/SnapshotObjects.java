@@ -1,6 +1,7 @@
 package dev.shardlog.indexer.snapshot;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.cluster.Base;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.runtime.Done;
@@ -8,6 +9,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -35,15 +37,39 @@ public final class SnapshotObjects {
     }
 
     public CompletableFuture<SnapshotManifest> manifestOf(Snapshot snapshot) {
-        return get(snapshot.manifest()).thenApply(SnapshotManifest::decode).thenApply(manifest -> {
+        return manifestAt(snapshot.manifest());
+    }
+
+    public CompletableFuture<SnapshotManifest> manifestAt(String key) {
+        return get(key).thenApply(SnapshotManifest::decode).thenApply(manifest -> {
             // A sweep that went by another's manifest would delete this one's packs.
-            if ((manifest.key() != null && !manifest.key().equals(snapshot.manifest()))
+            if ((manifest.key() != null && !manifest.key().equals(key))
                     || manifest.files().stream()
                             .anyMatch(entry -> !entry.upload().startsWith(prefix))) {
-                throw Snapshot.unusable(snapshot.manifest() + " is the manifest of another snapshot");
+                throw Snapshot.unusable(key + " is the manifest of another snapshot");
             }
             return manifest;
         });
+    }
+
+    /** Their manifests and packs, read one base at a time. A base whose manifest is lost has none. */
+    public CompletableFuture<Set<String>> keysOf(List<Base> bases) {
+        Set<String> keys = new HashSet<>();
+        CompletableFuture<?> read = Done.now();
+        for (Base base : bases) {
+            read = read.thenCompose(before -> manifestAt(base.manifest())
+                    .thenAccept(manifest -> {
+                        keys.add(base.manifest());
+                        keys.addAll(manifest.packKeys());
+                    })
+                    .exceptionally(error -> {
+                        if (!Snapshot.isLost(Failure.of(error))) {
+                            throw Failure.retryable(Failure.of(error).getMessage());
+                        }
+                        return null;
+                    }));
+        }
+        return read.thenApply(all -> keys);
     }
 
     CompletableFuture<byte[]> get(String key) {

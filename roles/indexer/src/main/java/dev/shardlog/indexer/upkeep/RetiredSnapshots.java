@@ -1,6 +1,7 @@
 package dev.shardlog.indexer.upkeep;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Layout;
@@ -19,7 +20,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 
 /**
- * Deletes the snapshots of partitions that have been replaced, or were given up while being built. An id is never used
+ * Deletes the snapshots of partitions that have been replaced, or were given up while being built, once they have no bases. An id is never used
  * again, so this is safe however late it acts. The first indexer that is up, of those that hold the first partition, does it.
  */
 public final class RetiredSnapshots {
@@ -60,25 +61,31 @@ public final class RetiredSnapshots {
             return;
         }
         loop.after(
-                sweep(layout, pointers).thenRun(() -> {
+                sweep(state, pointers).thenRun(() -> {
                     sweptFor = ids;
                     sweptNs = loop.nowNs();
                 }),
                 this::start);
     }
 
-    private CompletableFuture<?> sweep(Layout layout, List<String> pointers) {
+    private CompletableFuture<?> sweep(ClusterState state, List<String> pointers) {
         Bucket bucket = around.bucket();
         CompletableFuture<?> deleted = bucket.listAll(Snapshot.PREFIX, "")
                 .thenCompose(items -> Futures.all(items.stream()
                         .map(Bucket.Item::key)
-                        .filter(key -> isRetired(key, layout))
+                        .filter(key -> isRetired(key, state.layout()) && !hasBases(key, state))
                         .gather(Gatherers.windowFixed(DELETES_PER_REQUEST))
                         .map(bucket::delete)
                         .toList()));
         return pointers.isEmpty()
                 ? deleted
                 : deleted.thenCompose(done -> around.metadata().commit(new Command.Put(Map.of(), Map.of(), pointers)));
+    }
+
+    private static boolean hasBases(String key, ClusterState state) {
+        Matcher parts = KEY.matcher(key);
+        return parts.matches()
+                && !Bases.storedOf(state, Integer.parseInt(parts.group(1))).isEmpty();
     }
 
     /** An id that this layout has not reached belongs to a later one. */

@@ -4,7 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.CleanupFailures;
+import dev.shardlog.cluster.Base;
+import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ElapsedTime;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
@@ -25,7 +29,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -71,6 +77,7 @@ public final class Snapshots {
 
     private long version = -1;
     private @Nullable Snapshot current;
+    private Set<String> knownBases = Set.of();
     private long waitingSinceNs;
     private long usefulNs;
     private long lastUploadBytes;
@@ -108,6 +115,7 @@ public final class Snapshots {
                 waitingSinceNs = loop.nowNs();
             }
         }
+        sweepIfBaseHasGone(state);
         long periodMillis = Math.clamp(state.settings().retentionMillis(), LEAST_PERIOD_MILLIS, MOST_PERIOD_MILLIS);
         commitIfDue(replica, Duration.ofMillis(periodMillis / 4));
         long[] covered = current == null ? new long[partition.shards().size()] : current.positions();
@@ -163,6 +171,21 @@ public final class Snapshots {
         version = Snapshot.versionOf(state, partition);
         current = Snapshot.of(state, partition);
         shareOfPeriod = loop.random().nextDouble(LEAST_SHARE_OF_PERIOD, 1);
+        sweepSoon();
+    }
+
+    /** A partition that takes no writes has no next snapshot, whose sweep would do it. */
+    private void sweepIfBaseHasGone(ClusterState state) {
+        Set<String> bases = Bases.storedOf(state, partition.id()).keySet();
+        if (!bases.equals(knownBases)) {
+            if (!bases.containsAll(knownBases)) {
+                sweepSoon();
+            }
+            knownBases = Set.copyOf(bases);
+        }
+    }
+
+    private void sweepSoon() {
         if (current != null && current.uploader().equals(around.name())) {
             Snapshot kept = current;
             long keptVersion = version;
@@ -266,7 +289,29 @@ public final class Snapshots {
                 })
                 // One that may yet be published must stay, so no other is begun beside it.
                 .thenCompose(stored -> loop.retry(
-                        COMMIT_PAUSE, () -> true, () -> around.metadata().commit(next.replacing(partition, replaces))));
+                        COMMIT_PAUSE, () -> true, () -> around.metadata().commit(replacing(next, replaces))));
+    }
+
+    /**
+     * Replicas cross a gap from their snapshot, which may have writes that the log has lost. So a restore of a later instant
+     * has to start from that one too, and it becomes a base as it is replaced.
+     */
+    private Command.Put replacing(Snapshot next, long replaces) {
+        ClusterState state = around.metadata().state();
+        Command.Put plain = next.replacing(partition, replaces);
+        Base replaced = Base.ofSnapshot(
+                state, partition, ElapsedTime.millis(state), around.metadata().nowMicros());
+        if (replaced == null
+                || !Bases.areKept(state)
+                || partition.shards().stream()
+                        .noneMatch(shard -> state.shard(shard).chain().gapAt(replaced.positionOf(shard)) != null)) {
+            return plain;
+        }
+        Map<String, Long> expected = new TreeMap<>();
+        Map<String, byte[]> writes = new TreeMap<>(plain.writes());
+        replaced.pin(state, expected, writes);
+        expected.putAll(plain.expected());
+        return new Command.Put(expected, writes, List.of());
     }
 
     private void abandon(List<String> keys) {
@@ -289,7 +334,7 @@ public final class Snapshots {
     }
 
     /**
-     * Deletes the objects of uploads that meant to replace a version before this one, unless this one uses them. Such
+     * Deletes the objects of uploads that meant to replace a version before this one, unless this one or a base uses them. Such
      * an upload can never be published now, and a later snapshot inherits only from this one. So the rule holds
      * however late it is acted on, and whatever any clock says.
      */
@@ -298,15 +343,23 @@ public final class Snapshots {
         loop.detach(loop.retry(
                 SWEEP_DELAY,
                 () -> version == keptVersion,
-                () -> objects.manifestOf(kept)
-                        .thenApply(SnapshotManifest::packKeys)
+                () -> keysInUse(kept)
                         .thenCompose(used -> objects.list()
                                 .thenCompose(items -> cleanup.watch(
                                         "delete old snapshots",
                                         objects.delete(items.stream()
                                                 .map(Bucket.Item::key)
-                                                .filter(key -> key.compareTo(newer) < 0
-                                                        && !used.contains(key)
-                                                        && !key.equals(kept.manifest()))))))));
+                                                .filter(key -> key.compareTo(newer) < 0 && !used.contains(key))))))));
+    }
+
+    /** Only a partition's present snapshot can become a base, so a state that has {@code kept} has every base before it. */
+    private CompletableFuture<Set<String>> keysInUse(Snapshot kept) {
+        List<Base> bases = Bases.decode(Bases.storedOf(around.metadata().state(), partition.id()));
+        return objects.manifestOf(kept)
+                .thenCompose(manifest -> objects.keysOf(bases).thenApply(used -> {
+                    used.add(kept.manifest());
+                    used.addAll(manifest.packKeys());
+                    return used;
+                }));
     }
 }

@@ -1,0 +1,34 @@
+# Restore and reindex
+
+## The problem
+
+Undoing a bad price feed meant reading 67,338 records of the log by hand, and a reindex under a live feed gave wrong stock in 2 runs of 10.
+The log had all that was needed, but a snapshot was swept 10 s after the next, and a deleted mapping after 5 minutes.
+
+## How it works
+
+1. The coordinator pins a partition's snapshot as a **base** once a period (`Bases`). Sweeps spare bases, and the log is kept from the newest one that is older than the retention, in [running time](running-time.md).
+2. A gateway bisects each shard's log for the instant, and stores a job in the commit that creates the new index (`JobPlanner`). The job holds its bases and log.
+3. An indexer opens the base in a scratch store, and replays the one index by the replicas' own rules (`Replay`). It inverts nothing. The gateway reads its documents in pages and writes them to the log (`FirstCopy`).
+4. A reindex then reads the ids that have been written since, gets each document, and writes it whole or deletes it (`Follower`). Its last round runs while the alias is [held](changing-names.md).
+
+Every write is a whole state, so repeating one is harmless. A runner stores which shards are copied, and its heir does the others again.
+
+## Options
+
+None but the chosen ones was built or measured.
+
+| Question | Options | Why |
+|---|---|---|
+| Who fences a runner that was only paused? | A named producer; **a new version of the aliases** | A name sends one request at a time, and does not notice that the target was deleted, which a late write would bring back. Writers already refuse older versions, and a deletion raises the version too |
+| Where is a deleted mapping? | In the archive, kept for the retention; **in the metadata** | The archive would grow to 170,000 objects, and be searched across timelines and moves of the bucket. The price is a limit: the last 1,000 deleted indexes, with 200,000 fields together |
+| Who pins a base? | The commit that publishes the snapshot; **the coordinator** | An idle partition publishes nothing, and would hold its log for ever. Only the snapshot from which replicas crossed a gap is pinned by the upload that replaces it, since it has writes that the log lacks |
+| Which base is early enough? | By its date; **by its positions** | A wrong date would give a wrong index. The date decides only where cleanup has taken every record before the instant |
+| How does a reindex follow? | Log the feed's writes again; **copy the documents that they name** | An `add` that is repeated counts twice, and a condition or a rejection would turn out otherwise in the new index. Copying costs a get for each document, but only one for a busy document in each round |
+| Short retentions | Always keep bases; **from 30 s** | A snapshot is 5 to 18 s apart there, so bases would multiply the log that a retention of a second is chosen to free |
+
+## What it leaves
+
+- Nothing scrubs a base. A damaged one gives way to the one before it, and the oldest has none.
+- A replay sees only its own index, so it can differ from the replicas in a shard that has held as many documents as it can.
+- One gateway writes all of a job, from at most four replays.

@@ -1,0 +1,187 @@
+package dev.shardlog.gateway.jobs;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.Base;
+import dev.shardlog.cluster.Bases;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.query.messages.ReplayMessages;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Has indexers replay the source up to a job's stops, and writes the documents that they find to the target. */
+final class FirstCopy {
+    private static final int REPLAYS_AT_ONCE = 4;
+
+    /** For each replay. More would only queue before other feeds' writes. */
+    private static final int PAGES_IN_FLIGHT = 4;
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration SILENCE = Duration.ofSeconds(15);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+
+    private final JobRun run;
+    private final JobContext around;
+    private final TargetWriter writer;
+    private final Set<String> unusableBases = new HashSet<>();
+    private String whyUnusable = "";
+    private int attempts;
+
+    FirstCopy(JobRun run, TargetWriter writer) {
+        this.run = run;
+        this.around = run.around;
+        this.writer = writer;
+    }
+
+    CompletableFuture<Done> run() {
+        return around.repeat(() -> run.persist(this::attempt));
+    }
+
+    /** Gives each origin to an indexer once, and returns whether any shard is left. */
+    private CompletableFuture<Boolean> attempt() {
+        ClusterState state = around.state();
+        List<Integer> left = state.shardNumbers().stream()
+                .filter(shard -> !run.copied.contains(shard))
+                .toList();
+        if (left.isEmpty()) {
+            return completedFuture(false);
+        }
+        List<Member> indexers = new ArrayList<>(
+                state.members(Role.INDEXER).stream().filter(Member::up).toList());
+        if (indexers.isEmpty()) {
+            return failedFuture(Failure.retryable("no indexer is up"));
+        }
+        Collections.rotate(indexers, -attempts++);
+        Deque<Member> idle = new ArrayDeque<>(indexers);
+        return around.forEach(origins(state, left), Math.min(REPLAYS_AT_ONCE, idle.size()), origin -> {
+                    Member indexer = idle.removeFirst();
+                    return new Transfer(origin, indexer).run().whenComplete((done, error) -> idle.addLast(indexer));
+                })
+                .thenApply(all -> true);
+    }
+
+    private List<Origins.Origin> origins(ClusterState state, List<Integer> shards) {
+        List<Base> sound = Bases.of(state).all().stream()
+                .filter(base -> !unusableBases.contains(base.manifest()))
+                .toList();
+        try {
+            return new Origins(state, sound).of(shards, run.order.stops());
+        } catch (Failure none) {
+            throw Failure.invalid(none.getMessage() + whyUnusable);
+        }
+    }
+
+    /** One replay's pages. Each has other documents, so their order does not matter. */
+    private final class Transfer {
+        private final ReplayMessages.Task task;
+        private final Member indexer;
+        private final Deque<CompletableFuture<Done>> inFlight = new ArrayDeque<>();
+
+        /** Completes once every page so far is written and counted. */
+        private CompletableFuture<Done> written = Done.now();
+
+        private int page;
+        private int shardsLeft;
+        private long uncounted;
+
+        Transfer(Origins.Origin origin, Member indexer) {
+            this.task = new ReplayMessages.Task(
+                    around.loop().random().nextLong(), run.name, run.order.source(), origin.base(), origin.stops());
+            this.indexer = indexer;
+            this.shardsLeft = origin.stops().size();
+        }
+
+        /** It fails only if the run has to end. Nothing of it is in flight afterwards, unless it fails. */
+        CompletableFuture<Done> run() {
+            return around.repeat(this::step).thenCompose(all -> written);
+        }
+
+        private CompletableFuture<Boolean> step() {
+            return (inFlight.size() < PAGES_IN_FLIGHT ? Done.now() : inFlight.removeFirst())
+                    .thenCompose(room -> read().thenApply(this::take).exceptionallyCompose(this::giveUp));
+        }
+
+        private CompletableFuture<ReplayMessages.Page> read() {
+            long startNs = around.loop().nowNs();
+            return run.persist(Done::now)
+                    .thenCompose(owned -> around.loop()
+                            .retry(
+                                    RETRY_PAUSE,
+                                    () -> isUp() && !around.loop().hasElapsed(startNs, SILENCE),
+                                    () -> around.network()
+                                            .call(
+                                                    indexer.address(),
+                                                    new ReplayMessages.Read(task, page),
+                                                    CALL_TIMEOUT)));
+        }
+
+        private boolean isUp() {
+            Member now = around.state().members().get(indexer.name());
+            return now != null && now.up();
+        }
+
+        private boolean take(ReplayMessages.Page next) {
+            if (next.ready()) {
+                page++;
+                shardsLeft -= next.finished().size();
+                run.replayed += next.replayed();
+                List<Write> writes = next.documents().stream()
+                        .map(document -> Write.of(Op.UPSERT, run.name, document.id(), document.json()))
+                        .toList();
+                written = written.thenCombine(writer.write(writes), (before, these) -> count(next));
+                inFlight.add(written);
+            }
+            return shardsLeft > 0;
+        }
+
+        /** A shard that is not finished may be copied again, so only the documents of finished ones count. */
+        private Done count(ReplayMessages.Page next) {
+            String source = Names.nameOf(run.order.source());
+            int unfinished = (int) next.documents().reversed().stream()
+                    .takeWhile(document ->
+                            !next.finished().contains(Write.shardOf(source, document.id(), run.needed.length)))
+                    .count();
+            if (!next.finished().isEmpty()) {
+                run.documents += uncounted + next.documents().size() - unfinished;
+                uncounted = 0;
+            }
+            uncounted += unfinished;
+            for (int shard : next.finished()) {
+                run.copied.add(shard);
+                run.needed[shard] = run.order.stops()[shard];
+            }
+            return Done.DONE;
+        }
+
+        private CompletableFuture<Boolean> giveUp(Throwable error) {
+            Failure failure = Failure.of(error);
+            boolean gone = failure.kind() == Failure.Kind.GONE;
+            Base base = task.base();
+            if (failure.kind() == Failure.Kind.INVALID || (gone && base == null)) {
+                throw Failure.invalid(failure.getMessage() + whyUnusable);
+            }
+            if (gone && base != null) {
+                unusableBases.add(base.manifest());
+                whyUnusable = "; " + failure.getMessage();
+            }
+            run.note = failure.getMessage();
+            return around.loop().sleep(PAUSE_AFTER_FAILURE).thenApply(rested -> false);
+        }
+    }
+}

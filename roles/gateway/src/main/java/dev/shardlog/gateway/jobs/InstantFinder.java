@@ -1,0 +1,65 @@
+package dev.shardlog.gateway.jobs;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Gap;
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.runtime.Failure;
+import java.util.concurrent.CompletableFuture;
+
+/** Finds where each shard's log stood at an instant, by bisection, since a shard's timestamps never fall. */
+record InstantFinder(JobContext around, long atMicros) {
+    private static final int SHARDS_AT_ONCE = 256;
+    private static final int PROBE_BYTES = 16 << 10;
+
+    /** By shard, the first position that was logged after the instant, or the head if none that is kept was logged before. */
+    CompletableFuture<long[]> find(long[] tails) {
+        long[] stops = new long[tails.length];
+        return around.forEach(
+                        around.state().shardNumbers(),
+                        SHARDS_AT_ONCE,
+                        shard -> around.documents()
+                                .access
+                                .persist(() -> search(shard, chainOf(shard).head(), tails[shard]))
+                                .thenAccept(stop -> stops[shard] = stop))
+                .thenApply(found -> stops);
+    }
+
+    /** All below {@code low} is no later than the instant, and all from {@code high} on is later. A gap counts as the write after it. */
+    private CompletableFuture<Long> search(int shard, long low, long high) {
+        if (low >= high) {
+            return completedFuture(low);
+        }
+        long middle = low + (high - low) / 2;
+        Chain chain = chainOf(shard);
+        long from = middle;
+        for (Gap gap = chain.gapAt(from); gap != null; gap = chain.gapAt(from)) {
+            from = gap.to();
+        }
+        Gap within = chain.gapAt(middle);
+        long before = within == null ? middle : Math.max(low, within.from());
+        if (from >= high) {
+            return search(shard, low, before);
+        }
+        return around.read(shard, from, PROBE_BYTES, (int) Math.min(high - from, Limits.REQUEST_WRITES))
+                .exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    // Cleanup has moved the head.
+                    throw failure.kind() == Failure.Kind.GONE ? Failure.retryable(failure.getMessage()) : failure;
+                })
+                .thenCompose(records -> {
+                    int earlier = (int) records.stream()
+                            .takeWhile(record -> record.timestamp() <= atMicros)
+                            .count();
+                    long next = records.getFirst().position() + earlier;
+                    return earlier == 0
+                            ? search(shard, low, before)
+                            : earlier < records.size() ? completedFuture(next) : search(shard, next, high);
+                });
+    }
+
+    private Chain chainOf(int shard) {
+        return around.state().shard(shard).chain();
+    }
+}

@@ -1,0 +1,139 @@
+package dev.shardlog.gateway.jobs;
+
+import dev.shardlog.client.api.JobView;
+import dev.shardlog.cluster.Bases;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.TimelineJump;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.runtime.Wire;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A restore or a reindex, as the metadata keeps it under {@code jobs/TARGET}. Repeating any of its writes is harmless, so the
+ * next {@link JobRun} goes on from the last progress that was stored.
+ */
+record Job(Order order, Runner runner, Progress progress, Stage stage, String failure) {
+    static final String PREFIX = "jobs/";
+
+    /**
+     * What never changes.
+     *
+     * @param source the scope of the index that is read
+     * @param target that of the index that is written
+     * @param alias the one to swap at the end; null for a restore
+     * @param stops by shard, the first position that the first copy leaves out
+     */
+    record Order(String source, String target, @Nullable String alias, long atMicros, long[] stops) {}
+
+    /** The node that may write for it, and which of that node's runs. */
+    record Runner(String node, long run) {
+        static final Runner NONE = new Runner("", 0);
+    }
+
+    /**
+     * @param copied the shards whose documents at their stops the target has
+     * @param needed by shard, the first position that is still to be read
+     * @param replayed how many records of the log have been read
+     * @param note why it waits, if it does
+     */
+    record Progress(List<Integer> copied, long[] needed, long documents, long replayed, String note) {}
+
+    /** Their names are stored. */
+    enum Stage {
+        COPYING,
+        FOLLOWING,
+        DONE,
+        FAILED
+    }
+
+    static NavigableMap<String, Job> all(ClusterState state) {
+        NavigableMap<String, Job> all = new TreeMap<>();
+        state.values(PREFIX).forEach((key, stored) -> all.put(key, Wire.decode(stored.bytes(), Job.class)));
+        return all;
+    }
+
+    static @Nullable Job of(ClusterState state, String target) {
+        Stored stored = state.values().get(PREFIX + target);
+        return stored == null ? null : Wire.decode(stored.bytes(), Job.class);
+    }
+
+    String name() {
+        return Names.nameOf(order.target);
+    }
+
+    String key() {
+        return PREFIX + name();
+    }
+
+    boolean hasEnded() {
+        return stage == Stage.DONE || stage == Stage.FAILED;
+    }
+
+    Job runBy(Runner next) {
+        return new Job(order, next, progress, stage, failure);
+    }
+
+    Job at(Stage next, Progress reached) {
+        return new Job(order, runner, reached, next, failure);
+    }
+
+    Job failed(String why) {
+        return new Job(order, runner, progress, Stage.FAILED, why);
+    }
+
+    /** Why it cannot go on in this state, or null if it can. */
+    @Nullable
+    String obstacle(ClusterState state) {
+        if (!Names.presentScope(state, name()).equals(order.target)) {
+            return "[" + name() + "] has been deleted";
+        }
+        if (TimelineJump.timelineOf(state.versionOf(key())) != TimelineJump.timelineOf(state.version())) {
+            return "the cluster was recovered meanwhile, so [" + name() + "] may have lost writes";
+        }
+        if (order.alias != null && !order.source.equals(onlyScopeOf(state, order.alias))) {
+            return "the alias [" + order.alias + "] was changed meanwhile";
+        }
+        return null;
+    }
+
+    /** Null unless it is an alias of one index. */
+    static @Nullable String onlyScopeOf(ClusterState state, String alias) {
+        List<Names.Target> targets = Names.of(state, alias).targets();
+        return targets.size() == 1
+                ? Names.presentScope(state, targets.getFirst().index())
+                : null;
+    }
+
+    /** Stores it with its hold on cleanup, unless the job of this name has changed since {@code seen}. */
+    Command.Put replacing(ClusterState seen) {
+        Map<String, byte[]> writes = new TreeMap<>(Map.of(key(), Wire.encode(this)));
+        if (!hasEnded()) {
+            Bases.hold(name(), progress.needed, writes);
+        }
+        return new Command.Put(
+                Map.of(key(), seen.versionOf(key())), writes, hasEnded() ? List.of(Bases.holdKey(name())) : List.of());
+    }
+
+    JobView view() {
+        return new JobView(
+                name(),
+                Names.nameOf(order.source),
+                order.alias,
+                Instant.EPOCH.plus(order.atMicros, ChronoUnit.MICROS).toString(),
+                stage.name().toLowerCase(Locale.ROOT),
+                order.stops.length,
+                progress.copied.size(),
+                progress.documents,
+                progress.replayed,
+                hasEnded() ? failure : progress.note);
+    }
+}

@@ -1,0 +1,235 @@
+package dev.shardlog.gateway.jobs;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.Bases;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.documents.mapping.Declaration;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.NameChange;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.mapping.Retirement;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.query.SearchParameters;
+import dev.shardlog.query.Searching;
+import dev.shardlog.query.names.IndexClient;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Periods;
+import dev.shardlog.runtime.Principal;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the order for a restore or a reindex, and stores its {@link Job}. An order that is refused changes nothing. */
+final class JobPlanner {
+    private static final int MOST_RUNNING = 4;
+    private static final int MOST_ENDED = 32;
+
+    private final JobContext around;
+    private final Searching searching;
+
+    JobPlanner(JobContext around, Searching searching) {
+        this.around = around;
+        this.searching = searching;
+    }
+
+    /** Creates {@code target} in the commit that stores the job. The same order finds its job while that runs. */
+    CompletableFuture<Job> restore(IndexClient indexes, String index, long atMicros, String target) {
+        WriteRules.checkIndex(index);
+        WriteRules.checkIndex(target);
+        return around.documents().stateAfterWrites().thenCompose(state -> {
+            Job known = running(state, target);
+            if (known != null
+                    && known.order().alias() == null
+                    && known.order().atMicros() == atMicros
+                    && Names.nameOf(known.order().source()).equals(index)) {
+                return completedFuture(known);
+            }
+            if (atMicros > around.metadata().nowMicros()) {
+                throw Failure.invalid("that time is in the future; the cluster's is "
+                        + spell(around.metadata().nowMicros()));
+            }
+            var _ = create(new NameChange(state), index, atMicros, target);
+            // The target's mapping has to have the fields that these writes add.
+            return around.tails()
+                    .thenCompose(tails -> around.documents().awaitApplied().thenApply(applied -> tails))
+                    .thenCompose(new InstantFinder(around, atMicros)::find)
+                    .thenCompose(stops -> store(indexes, target, change -> {
+                        ClusterState before = change.before();
+                        String source = create(change, index, atMicros, target);
+                        requireKept(before, index, stops, atMicros);
+                        return new Job.Order(source, Names.presentScope(before, target), null, atMicros, stops);
+                    }));
+        });
+    }
+
+    /** Returns the source's scope. */
+    private String create(NameChange change, String index, long atMicros, String target) {
+        ClusterState state = change.before();
+        Mappings mappings = around.documents().access.mappings;
+        String scope = Retirement.scopeAt(state, index, atMicros);
+        if (scope == null) {
+            throw Names.isAlias(state, index)
+                    ? Failure.invalid("[" + index + "] is an alias; name the index that it stood for at that time")
+                    : Names.noSuchIndex(index);
+        }
+        Mapping source = requireNonNull(mappings.find(state, scope));
+        change.create(mappings, target, new Declaration(source.definition(), new TreeMap<>(source.fields())));
+        return scope;
+    }
+
+    private void requireKept(ClusterState state, String index, long[] stops, long atMicros) {
+        Origins origins = Origins.withSnapshots(state, around.metadata().nowMicros());
+        if (state.shardNumbers().stream().anyMatch(shard -> origins.mayHavePassed(shard, stops[shard], atMicros))) {
+            throw outsideRetention(state, "cleanup has passed it");
+        }
+        if (Arrays.stream(stops).allMatch(stop -> stop == 0)) {
+            throw Failure.invalid(
+                    "[" + index + "] had no documents at that time, which is before the cluster's first write");
+        }
+        try {
+            var _ = origins.of(state.shardNumbers(), stops);
+        } catch (Failure lacking) {
+            throw outsideRetention(state, lacking.getMessage());
+        }
+    }
+
+    private static Failure outsideRetention(ClusterState state, String why) {
+        return Failure.invalid("that time is outside the retention of "
+                + Periods.spell(state.settings().retentionMillis()) + ": " + why
+                + (Bases.areKept(state)
+                        ? ""
+                        : ". Under a retention below " + Periods.spell(Bases.LEAST_RETENTION.toMillis())
+                                + ", no earlier snapshots are kept"));
+    }
+
+    /** The same order finds its job while that runs. */
+    CompletableFuture<Job> reindex(IndexClient indexes, String alias, String target) {
+        WriteRules.checkIndex(alias);
+        WriteRules.checkIndex(target);
+        return around.documents().stateAfterWrites().thenCompose(state -> {
+            Job known = running(state, target);
+            if (known != null && alias.equals(known.order().alias())) {
+                return completedFuture(known);
+            }
+            String source = sourceOf(state, alias, target);
+            return requireEmpty(target)
+                    .thenCompose(empty -> around.tails())
+                    .thenCompose(tails -> store(indexes, target, change -> {
+                        ClusterState before = change.before();
+                        if (!source.equals(sourceOf(before, alias, target))) {
+                            throw Failure.conflict("the alias [" + alias + "] has just been changed");
+                        }
+                        return new Job.Order(
+                                source,
+                                Names.presentScope(before, target),
+                                alias,
+                                around.metadata().nowMicros(),
+                                pastSnapshots(before, tails));
+                    }));
+        });
+    }
+
+    /** Any later instant will do for a reindex, and a snapshot may have been taken since the tails were. */
+    private static long[] pastSnapshots(ClusterState state, long[] tails) {
+        return state.shardNumbers().stream()
+                .mapToLong(shard -> Math.max(
+                        tails[shard],
+                        SnapshotPointers.positionOf(
+                                state, state.layout().partitionOf(shard).id(), shard)))
+                .toArray();
+    }
+
+    private static String sourceOf(ClusterState state, String alias, String target) {
+        String source = Job.onlyScopeOf(state, alias);
+        if (source == null) {
+            throw Failure.invalid("[" + alias + "] is not an alias of one index");
+        }
+        if (!Names.isIndex(state, target)) {
+            throw Names.isAlias(state, target)
+                    ? Failure.invalid("[" + target + "] is an alias, and a reindex needs an index to fill")
+                    : Failure.invalid("there is no index [" + target + "]; create it first, with the new mapping");
+        }
+        if (Names.nameOf(source).equals(target)) {
+            throw Failure.invalid("[" + alias + "] stands for [" + target + "] already");
+        }
+        for (Job other : Job.all(state).values()) {
+            if (!other.hasEnded()
+                    && (alias.equals(other.order().alias())
+                            || other.order().target().equals(source))) {
+                throw Failure.conflict("the job that fills [" + other.name() + "] has to end first");
+            }
+        }
+        return source;
+    }
+
+    private CompletableFuture<?> requireEmpty(String target) {
+        return around.refresh(target)
+                .thenCompose(fresh ->
+                        searching.count(target, new SearchParameters(Map.of(), Principal.CLUSTER.name()), new byte[0]))
+                .thenAccept(reply -> {
+                    if (Json.read(reply.json()).path("count").asLong(1) > 0) {
+                        throw Failure.invalid("[" + target + "] has documents; a reindex needs an empty index");
+                    }
+                });
+    }
+
+    private static @Nullable Job running(ClusterState state, String target) {
+        Job job = Job.of(state, target);
+        return job == null || job.hasEnded() || job.obstacle(state) != null ? null : job;
+    }
+
+    private CompletableFuture<Job> store(IndexClient indexes, String target, Function<NameChange, Job.Order> plan) {
+        return indexes.change(change -> add(change, plan.apply(change)), positions -> Done.now())
+                .thenApply(stored -> requireNonNull(Job.of(around.state(), target)));
+    }
+
+    private void add(NameChange change, Job.Order order) {
+        ClusterState state = change.before();
+        Map<String, Long> expected = new TreeMap<>();
+        Map<String, byte[]> writes = new TreeMap<>();
+        long[] needed = new long[order.stops().length];
+        Origins origins = Origins.withSnapshots(state, around.metadata().nowMicros());
+        for (Origins.Origin origin : origins.of(state.shardNumbers(), order.stops())) {
+            origin.stops().keySet().forEach(shard -> needed[shard] = origin.positionOf(shard));
+            if (origin.base() != null) {
+                origin.base().pin(state, expected, writes);
+            }
+        }
+        Job job = new Job(order, Job.Runner.NONE, new Job.Progress(List.of(), needed, 0, 0, ""), Job.Stage.COPYING, "");
+        List<Job> others = Job.all(state).values().stream()
+                .filter(other -> !other.name().equals(job.name()))
+                .sorted(Comparator.comparingLong(other -> -state.versionOf(other.key())))
+                .toList();
+        if (running(state, job.name()) != null) {
+            throw Failure.conflict("another job is filling [" + job.name() + "]");
+        }
+        if (others.stream().filter(other -> !other.hasEnded()).count() >= MOST_RUNNING) {
+            throw Failure.conflict(MOST_RUNNING + " restores and reindexes are running, which is the limit");
+        }
+        List<String> forgotten = others.stream()
+                .filter(Job::hasEnded)
+                .skip(MOST_ENDED)
+                .map(Job::key)
+                .toList();
+        change.include(new Command.Put(expected, writes, forgotten));
+        change.include(job.replacing(state));
+    }
+
+    private static String spell(long micros) {
+        return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
+    }
+}

@@ -1,0 +1,79 @@
+package dev.shardlog.gateway.jobs;
+
+import dev.shardlog.cluster.Base;
+import dev.shardlog.cluster.Bases;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.ElapsedTime;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses what each shard is replayed from: the base that is nearest to its stop, or else the start of the log. */
+final class Origins {
+    /** @param base null for the start of the log */
+    record Origin(@Nullable Base base, NavigableMap<Integer, Long> stops) {
+        long positionOf(int shard) {
+            return base == null ? 0 : base.positionOf(shard);
+        }
+    }
+
+    private final ClusterState state;
+    private final Map<Integer, List<Base>> byShard = new HashMap<>();
+
+    Origins(ClusterState state, Collection<Base> bases) {
+        this.state = state;
+        bases.forEach(base -> base.shards()
+                .forEach(shard -> byShard.computeIfAbsent(shard, first -> new ArrayList<>())
+                        .add(base)));
+    }
+
+    /** The bases, and the present snapshots, which can become bases. */
+    static Origins withSnapshots(ClusterState state, long nowMicros) {
+        List<Base> all = new ArrayList<>(Bases.of(state).all());
+        state.layout().partitions().stream()
+                .flatMap(partition ->
+                        Stream.ofNullable(Base.ofSnapshot(state, partition, ElapsedTime.millis(state), nowMicros)))
+                .filter(snapshot -> state.versionOf(snapshot.key()) == 0)
+                .forEach(all::add);
+        return new Origins(state, all);
+    }
+
+    /** Whether writes that cleanup has taken from a shard may have come after an instant. No record shows that, only a base's date. */
+    boolean mayHavePassed(int shard, long stop, long atMicros) {
+        return stop > 0
+                && stop <= state.shard(shard).chain().head()
+                && basesOf(shard).noneMatch(base -> base.positionOf(shard) >= stop && base.pinnedMicros() <= atMicros);
+    }
+
+    /** The shards in groups that share an origin. Fails as invalid if some shard has none. */
+    List<Origin> of(Collection<Integer> shards, long[] stops) {
+        Map<String, Origin> groups = new TreeMap<>();
+        for (int shard : shards) {
+            long head = state.shard(shard).chain().head();
+            Base nearest = basesOf(shard)
+                    .filter(base -> base.positionOf(shard) >= head && base.positionOf(shard) <= stops[shard])
+                    .reduce((older, newer) -> newer.positionOf(shard) >= older.positionOf(shard) ? newer : older)
+                    .orElse(null);
+            if (nearest == null && head > 0) {
+                throw Failure.invalid("shard " + shard + " has no sound snapshot from before that time");
+            }
+            String group =
+                    nearest == null ? "log/" + state.layout().partitionOf(shard).id() : nearest.manifest();
+            groups.computeIfAbsent(group, first -> new Origin(nearest, new TreeMap<>()))
+                    .stops()
+                    .put(shard, stops[shard]);
+        }
+        return List.copyOf(groups.values());
+    }
+
+    private Stream<Base> basesOf(int shard) {
+        return byShard.getOrDefault(shard, List.of()).stream();
+    }
+}

@@ -1,0 +1,82 @@
+package dev.shardlog.gateway.jobs;
+
+import dev.shardlog.client.Appended;
+import dev.shardlog.client.Numbered;
+import dev.shardlog.documents.mapping.AliasHistory;
+import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.gateway.documents.ProducerPool;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Writes to a job's target, and waits until a replica has applied that, which paces the job.
+ *
+ * <p>A writer refuses a message that names an older version of the aliases than its own, and a later runner's claim or the
+ * target's deletion raises that version. So it is enough to send only by a version under which the job is this run's.
+ */
+final class TargetWriter {
+    private static final Duration ATTEMPT = Duration.ofSeconds(10);
+
+    private final JobRun run;
+    private final JobContext around;
+    private final ProducerPool producers;
+
+    TargetWriter(JobRun run) {
+        this.run = run;
+        this.around = run.around;
+        this.producers = new ProducerPool(around.loop(), around.metadata()::nowMicros);
+    }
+
+    /** Fails as invalid if the target rejects one. */
+    CompletableFuture<Done> write(List<Write> writes) {
+        // No replica may know any more what a write did. Doing it again is harmless.
+        return writes.isEmpty()
+                ? Done.now()
+                : run.persist(() -> log(writes)
+                        .thenCompose(acks -> around.documents().outcomes(acks))
+                        .thenApply(outcomes -> requireApplied(writes, outcomes)));
+    }
+
+    /** It fails only once the run has to end, so no write is in doubt when a later one to its document is sent. */
+    private CompletableFuture<List<Ack>> log(List<Write> writes) {
+        ProducerPool.Turn turn = producers.borrow();
+        long bytes = writes.stream().mapToLong(write -> write.doc().length).sum();
+        return run.persist(() -> {
+                    Numbered request = new Numbered(
+                            turn.producer(),
+                            turn.sequence(),
+                            writes,
+                            around.loop().nowNs() + ATTEMPT.toNanos(),
+                            Numbered.Sender.ANY_NODE,
+                            this::maySend);
+                    return around.offload()
+                            .run(bytes, () -> List.of(around.cluster().append(request)))
+                            .thenCompose(List::getFirst)
+                            .thenApply(Appended::all);
+                })
+                .whenComplete((acks, error) -> producers.giveBack(turn, error != null));
+    }
+
+    private boolean maySend() {
+        return around.cluster().aliasesVersion() <= AliasHistory.storedVersion(around.state()) && run.isOwned();
+    }
+
+    private Done requireApplied(List<Write> writes, List<Outcome> outcomes) {
+        for (int place = 0; place < writes.size(); place++) {
+            Outcome outcome = outcomes.get(place);
+            if (outcome.isRefusal()) {
+                throw Failure.invalid("[" + run.name + "] rejects the document ["
+                        + writes.get(place).id() + "]: " + outcome.reason());
+            }
+            if (!outcome.isKnown()) {
+                throw Failure.retryable("no replica has told what its writes did");
+            }
+        }
+        return Done.DONE;
+    }
+}

@@ -1,0 +1,188 @@
+package dev.shardlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster with a feed of stock movements, whose ledger says what each document has to be. */
+final class JobScene {
+    private static final int PRODUCTS = 120;
+
+    final World world;
+    final SimCluster cluster;
+    final Http http;
+
+    /** By id, after every request that has been acknowledged. */
+    final Map<String, Long> stock = new TreeMap<>();
+
+    private final Http feeder;
+    private boolean feeding;
+    private int requests;
+
+    JobScene(long seed, Duration retention) {
+        world = new World(seed);
+        cluster = new SimCluster(world, new SimCluster.Shape(4, 3, 1, 2, 3, 1, 2, retention), SimCluster.BROKERS);
+        cluster.awaitGreen();
+        http = new Http(cluster, "operator");
+        feeder = new Http(cluster, "feed");
+    }
+
+    /** The time of day, well clear of the writes before and after. */
+    String now() {
+        world.runFor(Duration.ofMillis(300));
+        Instant now = Instant.EPOCH.plus(http.node.wallMicros(), ChronoUnit.MICROS);
+        world.runFor(Duration.ofMillis(300));
+        return now.toString();
+    }
+
+    JsonNode ask(String route, String body) {
+        return http.await(route, body.replace('\'', '"'));
+    }
+
+    Http.Answer tryTo(String route, String body) {
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        http.persist(route, body.replace('\'', '"'), answer::complete);
+        return world.await(answer);
+    }
+
+    /** It ends every shard's segment, which cleanup can then take. */
+    void switchTo(String backend) {
+        assertThat(tryTo("POST /_log/switch", "{'to':'" + backend + "'}").status())
+                .isEqualTo(202);
+    }
+
+    /** Sends one request after another, each until it is acknowledged, with new, changed and deleted documents. */
+    void startFeed(String name) {
+        feeding = true;
+        String producer = ask("POST /_log/producers", "").get("producer").asString();
+        feed(name, producer, 1);
+    }
+
+    private void feed(String name, String producer, int sequence) {
+        if (!feeding) {
+            return;
+        }
+        RandomGenerator random = feeder.node.random();
+        Map<String, Long> after = new TreeMap<>(stock);
+        List<String> writes = new ArrayList<>();
+        for (int n = 0; n < 12; n++) {
+            String id = "p" + random.nextInt(PRODUCTS);
+            if (!after.containsKey(id)) {
+                after.put(id, 0L);
+                writes.add("{'op':'upsert','id':'%s','doc':{'title':'lamp %s','stock':0}}"
+                        .formatted(id, "very ".repeat(100)));
+            } else if (random.nextInt(8) == 0) {
+                after.remove(id);
+                writes.add("{'op':'delete','id':'%s'}".formatted(id));
+            } else {
+                after.merge(id, 1L, Long::sum);
+                writes.add("{'op':'add','id':'%s','doc':{'stock':1}}".formatted(id));
+            }
+        }
+        String body =
+                "{'producer':'%s','sequence':%d,'writes':[%s]}".formatted(producer, sequence, String.join(",", writes));
+        feeder.persist("POST /" + name + "/_append", body.replace('\'', '"'), answer -> {
+            answer.require(answer.isOk(), "a sound request succeeds");
+            requests++;
+            stock.clear();
+            stock.putAll(after);
+            feeder.later(() -> feed(name, producer, sequence + 1));
+        });
+    }
+
+    void awaitRequests(int more) {
+        int goal = requests + more;
+        world.runUntil(Duration.ofMinutes(2), feeder, () -> requests >= goal);
+    }
+
+    /** Returns the ledger. */
+    Map<String, Long> stopFeed() {
+        feeding = false;
+        world.runUntil(Duration.ofMinutes(2), feeder, feeder::isIdle);
+        return new TreeMap<>(stock);
+    }
+
+    Map<String, Long> feedFor(String name, int more) {
+        startFeed(name);
+        awaitRequests(more);
+        return stopFeed();
+    }
+
+    /** What a search finds, with no refresh. */
+    Map<String, Long> found(String name) {
+        Map<String, Long> found = new TreeMap<>();
+        ask("GET /" + name + "/_search?size=1000", "")
+                .at("/hits/hits")
+                .forEach(hit -> found.put(
+                        hit.get("_id").asString(), hit.at("/_source/stock").asLong()));
+        return found;
+    }
+
+    JsonNode job(String target) {
+        return ask("GET /_log/jobs", "")
+                .get("jobs")
+                .valueStream()
+                .filter(job -> job.get("index").asString().equals(target))
+                .findAny()
+                .orElseThrow();
+    }
+
+    /** Runs {@code meanwhile} between its looks. */
+    JsonNode awaitEnd(String target, Runnable meanwhile) {
+        for (int looks = 0; looks < 1000; looks++) {
+            JsonNode job = job(target);
+            if (List.of("done", "failed").contains(job.get("state").asString())) {
+                return job;
+            }
+            meanwhile.run();
+            world.runFor(Duration.ofMillis(200));
+        }
+        throw new AssertionError("it does not end: " + job(target));
+    }
+
+    JsonNode awaitDone(String target, Runnable meanwhile) {
+        JsonNode job = awaitEnd(target, meanwhile);
+        assertThat(job.get("state").asString()).as("%s", job).isEqualTo("done");
+        return job;
+    }
+
+    static String restoring(String index, String at) {
+        return "{'restore':'" + index + "','at':'" + at + "'}";
+    }
+
+    void restoreAndCheck(String index, String at, String target, Map<String, Long> expected) {
+        ask("PUT /_log/jobs/" + target, restoring(index, at));
+        JsonNode job = awaitDone(target, () -> {});
+        assertThat(found(target)).isEqualTo(expected);
+        assertThat(job.get("documents").intValue()).isEqualTo(expected.size());
+    }
+
+    /** A few restarts and long pauses of writers and indexers, which run the jobs, at random times from now on. */
+    void disturb() {
+        RandomGenerator random = world.random();
+        List<String> nodes = cluster.names(Role.WRITER, Role.INDEXER);
+        for (int fault = 0; fault < 3; fault++) {
+            world.runFor(Duration.ofMillis(random.nextInt(fault == 0 ? 300 : 5000)));
+            String victim = nodes.get(random.nextInt(nodes.size()));
+            if (random.nextBoolean()) {
+                cluster.reboot(victim);
+            } else {
+                SimNode paused = cluster.node(victim);
+                paused.pause();
+                world.after(Duration.ofMillis(random.nextInt(15_000)), paused::resume);
+            }
+        }
+    }
+}

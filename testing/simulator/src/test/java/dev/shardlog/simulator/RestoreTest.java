@@ -1,0 +1,158 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.JobScene.restoring;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Base;
+import dev.shardlog.cluster.Bases;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.recovery.Declarations;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A restore gives what the ledger had at its instant. */
+@Tag("slow")
+class RestoreTest {
+    private static final Duration SHORT = Duration.ofSeconds(40);
+
+    @Test
+    void eachGenerationOfANameComesBackWithItsMapping() {
+        JobScene scene = new JobScene(1, Duration.ofHours(1));
+        scene.ask("PUT /shop", "{'mappings':{'properties':{'title':{'type':'keyword'}}}}");
+        Map<String, Long> early = scene.feedFor("shop", 10);
+        String earlyAt = scene.now();
+        Map<String, Long> last = scene.feedFor("shop", 10);
+        String lastAt = scene.now();
+        scene.ask("DELETE /shop", "");
+        scene.stock.clear();
+        Map<String, Long> again = scene.feedFor("shop", 5);
+        String againAt = scene.now();
+        scene.ask("DELETE /shop", "");
+        scene.world.runFor(Limits.KEY_LIFETIME.plusSeconds(30));
+
+        scene.restoreAndCheck("shop", earlyAt, "early", early);
+        scene.restoreAndCheck("shop", againAt, "again", again);
+        scene.restoreAndCheck("shop", lastAt, "shop", last);
+        assertThat(Stream.of("early", "again")
+                        .map(name -> scene.ask("GET /" + name + "/_mapping", "")
+                                .at("/" + name + "/mappings/properties/title/type")
+                                .asString()))
+                .containsExactly("keyword", "text");
+    }
+
+    @Test
+    void cleanupLeavesEveryInstantOfTheRetentionAcrossLayoutsAndNoMore() {
+        JobScene scene = new JobScene(2, SHORT);
+        Map<String, Map<String, Long>> ledgers = new LinkedHashMap<>();
+        for (int round = 0; round < 16; round++) {
+            scene.switchTo(round % 2 == 0 ? SimCluster.OBJECTS : SimCluster.BROKERS);
+            if (round == 13) {
+                scene.ask("PUT /_log/settings", "{'partitions':'4'}");
+            }
+            Map<String, Long> ledger = scene.feedFor("shop", 4);
+            ledgers.put(scene.now(), ledger);
+            scene.world.runFor(Duration.ofSeconds(9));
+        }
+        ClusterState state = scene.cluster.state();
+        assertThat(state.layout().partitions()).hasSize(4);
+        assertThat(state.shards()).allMatch(shard -> shard.chain().head() > 0);
+        List<String> times = List.copyOf(ledgers.keySet());
+        for (int round = 13; round < 16; round++) {
+            scene.restoreAndCheck(
+                    "shop", times.get(round), "as-of-" + round, requireNonNull(ledgers.get(times.get(round))));
+        }
+        assertThat(scene.tryTo("PUT /_log/jobs/old", restoring("shop", times.getFirst()))
+                        .toString())
+                .contains("status=400", "outside the retention");
+
+        scene.world.runFor(Duration.ofMinutes(12));
+        assertThat(Bases.of(scene.cluster.state()).all()).hasSize(4);
+        assertThat(scene.cluster.bucket().keys(SnapshotPointers.PREFIX))
+                .filteredOn(key -> key.endsWith("/manifest"))
+                .hasSize(4);
+    }
+
+    @Test
+    void theOldestInstantOfTheRetentionOutlivesItsSnapshot() {
+        JobScene scene = new JobScene(3, SHORT);
+        for (int round = 0; round < 3; round++) {
+            scene.switchTo(round % 2 == 0 ? SimCluster.OBJECTS : SimCluster.BROKERS);
+            scene.feedFor("shop", 4);
+            scene.world.runFor(SHORT);
+        }
+        Map<String, Long> ledger = scene.feedFor("shop", 4);
+        String at = scene.now();
+        scene.startFeed("shop");
+        scene.switchTo(SimCluster.BROKERS);
+        scene.world.runFor(SHORT.minusSeconds(3));
+        scene.restoreAndCheck("shop", at, "copy", ledger);
+    }
+
+    @Test
+    void aDamagedBaseGivesWayToTheOneBefore() {
+        JobScene scene = new JobScene(4, Duration.ofHours(1));
+        scene.feedFor("shop", 5);
+        scene.world.runFor(Duration.ofMinutes(6));
+        List<Base> bases = Bases.of(scene.cluster.state()).all();
+        assertThat(bases).isNotEmpty();
+        Map<String, Long> ledger = scene.feedFor("shop", 5);
+        bases.forEach(base -> scene.cluster.bucket().lose(base.manifest()));
+        scene.restoreAndCheck("shop", scene.now(), "copy", ledger);
+    }
+
+    @Test
+    void badOrdersChangeNothing() {
+        JobScene scene = new JobScene(5, Duration.ofHours(1));
+        scene.feedFor("shop", 2);
+        scene.ask("PUT /shop/_alias/live", "");
+        String now = scene.now();
+        Map.of(
+                        restoring("shop", "yesterday"), "must be a time",
+                        restoring("shop", "2999-01-01T00:00:00Z"), "in the future",
+                        restoring("shop", "1999-01-01T00:00:00Z"), "before the cluster's first write",
+                        restoring("nothing", now), "no such index",
+                        restoring("live", now), "is an alias")
+                .forEach((order, reason) -> assertThat(
+                                scene.tryTo("PUT /_log/jobs/copy", order).toString())
+                        .contains("status=40", reason));
+        for (String taken : List.of("shop", "live")) {
+            assertThat(scene.tryTo("PUT /_log/jobs/" + taken, restoring("shop", now))
+                            .toString())
+                    .contains("status=400", "already exists");
+        }
+        assertThat(Names.all(scene.cluster.state())).containsExactly("live", "shop");
+        assertThat(scene.ask("GET /_log/jobs", "").get("jobs")).isEmpty();
+    }
+
+    @Test
+    void itWorksAfterARecoveryOfTheMetadata() {
+        JobScene scene = new JobScene(6, Duration.ofHours(1));
+        scene.feedFor("shop", 5);
+        scene.world.runFor(Duration.ofMinutes(6));
+        Map<String, Long> before = scene.feedFor("shop", 5);
+        String beforeAt = scene.now();
+        scene.feedFor("shop", 5);
+        StoppedCluster stopped = new StoppedCluster(scene.cluster, scene.cluster.names());
+        scene.cluster.names(Role.METADATA).forEach(stopped::wipe);
+        var _ = stopped.recover(new Declarations(Set.of(), Set.of(), true));
+        stopped.start();
+        scene.cluster.awaitGreen();
+        Map<String, Long> after = scene.feedFor("shop", 5);
+        String afterAt = scene.now();
+        scene.feedFor("shop", 5);
+
+        scene.restoreAndCheck("shop", beforeAt, "before", before);
+        scene.restoreAndCheck("shop", afterAt, "after", after);
+    }
+}
