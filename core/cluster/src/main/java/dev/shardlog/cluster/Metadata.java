@@ -41,6 +41,19 @@ public interface Metadata {
     CompletableFuture<ClusterState> sync();
 
     /**
+     * The state to answer a read by. It reflects every change that a client could know of before this call. Unlike {@link #sync}
+     * it needs no leader, if all {@link ServingNodes} answer.
+     */
+    default CompletableFuture<ClusterState> confirmed() {
+        return sync();
+    }
+
+    /** How long ago the latest {@link #confirmed} began that has succeeded, or {@link Long#MAX_VALUE} if none has. */
+    default long confirmedAgoMillis() {
+        return Long.MAX_VALUE;
+    }
+
+    /**
      * Completes if the leader's state {@linkplain Eras#includes includes} a committed point. If it does not, the metadata is old:
      * the leader stops the cluster. This fails transiently then, as it does when no leader answers.
      */

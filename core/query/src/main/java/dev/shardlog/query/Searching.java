@@ -250,9 +250,10 @@ public final class Searching {
         private CompletableFuture<Result> start() {
             return access.begin().thenCompose(known -> {
                 scatter.admit(known, parameters.token());
-                CompletableFuture<ClusterState> confirmed = access.confirmed();
+                CompletableFuture<Access.Dated> confirmed = access.confirmed(parameters.maxStalenessMillis());
                 Guess guess = pin == null && guessesHold && NameResolver.isQuick(known, names) ? guess(known) : null;
-                return confirmed.thenCompose(state -> {
+                return confirmed.thenCompose(dated -> {
+                    ClusterState state = dated.state();
                     guessesHold = Scatter.isAlike(known, state);
                     boolean alike = guessesHold;
                     CompletableFuture<Found> answer = resolve(state)
@@ -260,7 +261,10 @@ public final class Searching {
                                     alike && guess != null && guess.indexes().equals(indexes)
                                             ? guess.found()
                                             : find(state, indexes));
-                    return answer.thenApply(found -> new Result(state, found.request(), found.caller(), found.parts()));
+                    return answer.thenApply(found -> {
+                        found.caller().lagMillis().accumulate(dated.ageMillis());
+                        return new Result(state, found.request(), found.caller(), found.parts());
+                    });
                 });
             });
         }

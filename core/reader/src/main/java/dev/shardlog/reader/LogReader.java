@@ -139,7 +139,7 @@ public final class LogReader implements TailSource {
             return inTurn.get();
         }
         CompletableFuture<ClusterState> state =
-                loop.within(loop.timings().tailConfirmation(), "reading the metadata", metadata.sync());
+                loop.within(loop.timings().tailConfirmation(), "reading the metadata", metadata.confirmed());
         return writers.call(writer, new ClaimTails(shards), loop.timings().tailConfirmation())
                 .thenCompose(claims -> state.thenApply(claims::confirmedBy))
                 .exceptionallyCompose(error ->

@@ -255,8 +255,9 @@ final class HostedPartition {
     }
 
     /** Like {@link #replica}, for a search. */
-    Replica searchable(boolean evenIfLagging) {
-        if (!takesSearches() || (replica().lag().isLagging() && !evenIfLagging)) {
+    Replica searchable(boolean evenIfLagging, long mostStaleMillis) {
+        boolean answers = takesSearches() || isWithin(mostStaleMillis);
+        if (!answers || (replica().lag().isLagging() && !evenIfLagging)) {
             throw Failure.retryable(around.name() + " is " + waitingFor());
         }
         return replica();
@@ -265,6 +266,14 @@ final class HostedPartition {
     /** Whether it does, at least when no other replica can. */
     boolean answersSearches() {
         return takesSearches() && !refreshes.isOverdue();
+    }
+
+    /** A caller that names a bound takes the answer of a replica that is cut off too. */
+    private boolean isWithin(long mostStaleMillis) {
+        return mostStaleMillis != Long.MAX_VALUE
+                && replica != null
+                && replica.lag().hasCaughtUp()
+                && replica.lag().stalenessMillis() <= mostStaleMillis;
     }
 
     private boolean takesSearches() {

@@ -133,20 +133,20 @@ public final class Indexer {
                 get -> hosted.ofShard(get.shard()).replica().get(get));
         served.serve(
                 IndexerMessages.SurveyPartitions.class,
-                survey -> searches.survey(survey, () -> searchable(survey.targets(), survey.evenIfLagging())));
+                survey -> searches.survey(survey, () -> searchable(survey.targets(), survey.evenIfLagging(), survey.asker().maxStalenessMillis())));
         served.serve(
                 IndexerMessages.SearchPartitions.class,
-                search -> searches.search(search, () -> searchable(search.targets(), search.evenIfLagging()))
+                search -> searches.search(search, () -> searchable(search.targets(), search.evenIfLagging(), search.asker().maxStalenessMillis()))
                         .thenApply(parts -> unlessDropped(search.search(), parts)));
         served.serve(
                 PinMessages.Open.class,
-                open -> searchable(open.targets(), open.evenIfLagging())
+                open -> searchable(open.targets(), open.evenIfLagging(), Long.MAX_VALUE)
                         .thenCompose(replicas -> searches.pin(open, replicas)));
         searches.pins().serveOn(served);
         served.serve(IndexerMessages.Analyze.class, searches::analyze);
         served.serve(
                 IndexerMessages.LookUpWords.class,
-                asked -> searches.lookUp(asked, () -> searchable(asked.targets(), asked.evenIfLagging())));
+                asked -> searches.lookUp(asked, () -> searchable(asked.targets(), asked.evenIfLagging(), asked.asker().maxStalenessMillis())));
         served.serve(
                 AskProgress.class,
                 asked -> CompletableFuture.completedFuture(hosted.progress(warm ? asked.shards() : List.of())));
@@ -160,7 +160,7 @@ public final class Indexer {
                                 outcomes -> archive.beforeAnswer(Long.MAX_VALUE).thenApply(archived -> outcomes)));
         served.serve(
                 IndexerMessages.AwaitSearchable.class,
-                asked -> searchable(asked.targets(), true).thenApply(replicas -> Done.DONE));
+                asked -> searchable(asked.targets(), true, Long.MAX_VALUE).thenApply(replicas -> Done.DONE));
         served.serve(
                 IndexerMessages.HoldShard.class,
                 hold -> hosted.ofShard(hold.shard()).replica().hold(hold.shard()));
@@ -236,12 +236,12 @@ public final class Indexer {
                 holdings.stream().map(holding -> holding.report(state, warm)).toList()));
     }
 
-    private CompletableFuture<List<Replica>> searchable(List<IndexerMessages.Target> targets, boolean evenIfLagging) {
+    private CompletableFuture<List<Replica>> searchable(List<IndexerMessages.Target> targets, boolean evenIfLagging, long mostStaleMillis) {
         if (!warm && !evenIfLagging) {
             throw Failure.retryable(around.name() + " is " + WARMING);
         }
         List<Replica> replicas = targets.stream()
-                .map(target -> hosted.byId(target.partition()).searchable(evenIfLagging))
+                .map(target -> hosted.byId(target.partition()).searchable(evenIfLagging, mostStaleMillis))
                 .toList();
         return Futures.all(IntStream.range(0, replicas.size())
                         .mapToObj(i ->

@@ -52,7 +52,7 @@ final class TailServer {
 
     /** A writer that was deposed without knowing it must not pass off its tail as the shard's. */
     CompletableFuture<ConfirmTails.Tails> confirm(ConfirmTails request) {
-        return metadata.sync()
+        return metadata.confirmed()
                 .thenApply(
                         state -> new ConfirmTails.Tails(claim(request.shards()).confirmedBy(state)));
     }

@@ -2,6 +2,8 @@ package dev.shardlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Tag("outside")
 class ModelTest {
     private static final Path MODEL = Path.of("../model/shard.pml").toAbsolutePath();
+    private static final Path OUTAGE = MODEL.resolveSibling("outage.pml");
 
     /** The sizes that are searched in full. */
     enum Bounds {
@@ -91,12 +94,29 @@ class ModelTest {
         assertThat(search(bounds.definitions + " REACH_" + situation, "-O0")).contains("assertion violated");
     }
 
+    @Test
+    void aReadWithoutTheMetadataMissesNothingThatAClientWasShown() throws Exception {
+        assertThat(search(OUTAGE, "ALL_GUARDS", "-O2"))
+                .contains("errors: 0")
+                .doesNotContain("Search not completed", "too small");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WITHOUT_ASKING_ALL", "WITHOUT_ABSTAINING", "WITHOUT_SAME_LIST", "WITHOUT_INTRODUCTION", "WITHOUT_HANDING_OVER", "REACH_ADOPTION"})
+    void aReadWithoutTheMetadataNeedsEachGuard(String definition) throws Exception {
+        assertThat(search(OUTAGE, definition, "-O0")).contains("assertion violated");
+    }
+
     private String search(String definitions, String optimisation) throws IOException, InterruptedException {
+        return search(MODEL, definitions, optimisation);
+    }
+
+    private String search(Path model, String definitions, String optimisation) throws IOException, InterruptedException {
         List<String> spin = new ArrayList<>(List.of("spin"));
         for (String definition : definitions.split(" ", -1)) {
             spin.add("-D" + definition);
         }
-        spin.addAll(List.of("-a", MODEL.toString()));
+        spin.addAll(List.of("-a", model.toString()));
         run(spin);
         run(List.of("gcc", optimisation, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2000", "-o", "pan", "pan.c"));
         return run(List.of(folder.resolve("pan").toString(), "-E", "-n"));

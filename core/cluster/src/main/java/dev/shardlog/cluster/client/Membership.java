@@ -1,5 +1,7 @@
 package dev.shardlog.cluster.client;
 
+import dev.shardlog.runtime.Done;
+import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
@@ -102,6 +104,7 @@ public final class Membership implements Presence {
         if (known != null && mine && known.liveness() != Liveness.LOST) {
             listed = true;
             hasJoined = true;
+            metadata.noteJoined(self);
             refusal = "";
         } else if (mine || listed) {
             // An incarnation that was given up on never returns, because others have acted on its end.
@@ -127,7 +130,14 @@ public final class Membership implements Presence {
         if (known != null && known.up() && known.incarnation() == namesakeRun) {
             throw Failure.conflict("a namesake is running, and no two nodes may share a name");
         }
-        return metadata.commit(new MemberCommand.Join(self, known == null ? 0 : known.incarnation()));
+        long replaces = known == null ? 0 : known.incarnation();
+        if (ServingNodes.isStranger(synced, self)) {
+            return metadata.commit(new MemberCommand.Join(ServingNodes.announcing(self), replaces))
+                    .thenCompose(this::join);
+        }
+        Member run = self;
+        return (known != null && ServingNodes.isAnnounced(known) ? metadata.findSponsor(synced) : Done.now())
+                .thenCompose(sponsored -> metadata.commit(new MemberCommand.Join(run, replaces)));
     }
 
     private void tell(Failure failure) {

@@ -3,6 +3,7 @@ package dev.shardlog.cluster.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Eras;
@@ -78,6 +79,9 @@ public final class MetadataClient implements Metadata {
     private final StateCopy copy;
     private final Witness witness;
     private final ClusterClock clock;
+    private final SeenServer seenServer;
+    private final PeerVersions peers;
+    private final ConfirmedReads reads;
     private final @Nullable MetadataClient sibling;
     private volatile @Nullable Address relay;
     private long avoidsRelayUntilNs;
@@ -104,6 +108,8 @@ public final class MetadataClient implements Metadata {
     public MetadataClient(Loop loop, Network network, MetadataClient sibling) {
         this(loop, network, sibling.configured, sibling.release, sibling);
         Optional.ofNullable(sibling.testimony()).ifPresent(witness::startFrom);
+        seenServer.speakFor(copy);
+        reads.keepRecent(this::confirmed);
         Runnable pass = () -> loop.execute(() -> copy.install(sibling.copy.checked()));
         sibling.loop.execute(() -> {
             sibling.onChange(pass);
@@ -132,6 +138,9 @@ public final class MetadataClient implements Metadata {
         this.copy = new StateCopy(loop, release);
         this.witness = new Witness(loop, seeker, copy);
         this.clock = sibling == null ? new ClusterClock(loop, network, this::state) : sibling.clock;
+        this.seenServer = sibling == null ? new SeenServer(loop, network, copy) : sibling.seenServer;
+        this.peers = new PeerVersions(loop, network, copy, release);
+        this.reads = new ConfirmedReads(loop, copy, peers);
         copy.onChange(this::noticeMembers);
         loop.every(
                 timings.feedPoll(),
@@ -173,7 +182,7 @@ public final class MetadataClient implements Metadata {
                         return loop.within(
                                         patience,
                                         "fetching the metadata",
-                                        confirm(new Served<>(served.member(), outcome.delta()), since, seen.version()))
+                                        confirm(new Served<>(served.member(), outcome.delta()), since, seen.version()).thenCompose(this::handOver))
                                 .thenCompose(now ->
                                         refusal == null ? completedFuture(now) : failedFuture(refusal.failure()));
                     });
@@ -182,6 +191,42 @@ public final class MetadataClient implements Metadata {
 
     @Override
     public CompletableFuture<ClusterState> sync() {
+        return askLeader().thenCompose(this::handOver);
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> confirmed() {
+        return reads.race(askLeader()).thenCompose(this::handOver);
+    }
+
+    @Override
+    public long confirmedAgoMillis() {
+        return reads.ageMillis();
+    }
+
+    /** A gateway that the other nodes would not ask must show its clients nothing that only it has seen. */
+    private CompletableFuture<ClusterState> handOver(ClusterState state) {
+        if (sibling == null || seenServer.isAskedIn(state) || !ServingNodes.standIn(state)) {
+            return completedFuture(state);
+        }
+        long startNs = loop.nowNs();
+        return loop.retry(
+                        timings.feedLag(),
+                        () -> !loop.hasElapsed(startNs, timings.metadataCall()),
+                        () -> seenServer.isAskedIn(state()) ? Done.now() : peers.findSponsor(state))
+                .thenApply(done -> state);
+    }
+
+    /** See {@link ServingNodes}. */
+    CompletableFuture<Done> findSponsor(ClusterState announcing) {
+        return peers.findSponsor(announcing);
+    }
+
+    void noteJoined(Member run) {
+        seenServer.noteJoined(run);
+    }
+
+    private CompletableFuture<ClusterState> askLeader() {
         CompletableFuture<ClusterState> round = nextSync;
         if (round == null) {
             round = new CompletableFuture<>();
@@ -222,11 +267,7 @@ public final class MetadataClient implements Metadata {
 
     /** What each member that is not at work waits for, in words for an operator. It needs no leader, and never fails. */
     public CompletableFuture<Map<Address, String>> waitingFor() {
-        return askAll(new AskWaitingFor(), reason -> reason, "it does not answer")
-                .thenApply(reasons -> {
-                    reasons.values().removeIf(String::isEmpty);
-                    return reasons;
-                });
+        return queries().waitingFor();
     }
 
     /**
@@ -238,28 +279,13 @@ public final class MetadataClient implements Metadata {
         if (!members.contains(member) && state().isCreated()) {
             return failedFuture(Failure.invalid(member + " is no metadata member; they are " + members));
         }
-        return askAll(new ProbeMember(member), timings.metadataCall().dividedBy(2), sound -> sound, false)
-                .thenCompose(found -> {
-                    if (found.containsValue(true)) {
-                        throw Failure.conflict("the metadata member at " + member
-                                + " is up; only a node that is down can be declared lost");
-                    }
-                    return askAll(new DeclareMemberLost(member), done -> true, false);
-                })
-                .thenApply(told -> members.stream()
-                        .filter(address -> told.getOrDefault(address, false))
-                        .toList());
+        return queries().declareLost(member);
     }
 
     /** A node that has no copy asks the members, which answer from their disks. */
     @Override
     public CompletableFuture<Optional<Address>> locate(String member) {
-        if (state().isCreated()) {
-            return Metadata.super.locate(member);
-        }
-        return askAll(new LocateMember(member), Optional::of, Optional.<Address>empty())
-                .thenApply(found ->
-                        found.values().stream().flatMap(Optional::stream).findFirst());
+        return state().isCreated() ? Metadata.super.locate(member) : queries().locate(member);
     }
 
     Release release() {
@@ -323,24 +349,8 @@ public final class MetadataClient implements Metadata {
         return witness.testify(testimony);
     }
 
-    private <R, T> CompletableFuture<Map<Address, T>> askAll(Request<R> request, Function<R, T> read, T ifSilent) {
-        return askAll(request, timings.metadataCall().dividedBy(4), read, ifSilent);
-    }
-
-    private <R, T> CompletableFuture<Map<Address, T>> askAll(
-            Request<R> request, Duration timeout, Function<R, T> read, T ifSilent) {
-        List<Address> asked = members;
-        List<CompletableFuture<T>> answers = asked.stream()
-                .map(member -> network.call(member, request, timeout)
-                        .handle((answer, error) -> error == null ? read.apply(answer) : ifSilent))
-                .toList();
-        return Futures.all(answers).thenApply(all -> {
-            Map<Address, T> byMember = new LinkedHashMap<>();
-            for (int member = 0; member < all.size(); member++) {
-                byMember.put(asked.get(member), all.get(member));
-            }
-            return byMember;
-        });
+    private MemberQueries queries() {
+        return new MemberQueries(network, timings, members);
     }
 
     /** Takes only the calls made so far: a later one might have to see a commit that this round misses. */
@@ -399,12 +409,11 @@ public final class MetadataClient implements Metadata {
     /** With no state yet, it may know only one member, while the others wait to hear from it before they elect a leader. */
     private void learnMembers() {
         if (!state().isCreated()) {
-            loop.detach(askAll(new AskList(), MemberList::members, List.<Address>of())
-                    .thenAccept(lists -> {
+            loop.detach(queries().listed().thenAccept(named -> {
                         if (!state().isCreated()) {
                             members = Stream.concat(
                                             configured.stream(),
-                                            lists.values().stream().flatMap(List::stream))
+                                            named.stream())
                                     .distinct()
                                     .toList();
                             seeker.setMembers(members);

@@ -96,7 +96,15 @@ public final class MetadataProtocol {
     @WireName("metadata.relay-commands")
     public record RelayCommands(long since) implements Request<Delta> {}
 
-    /** To any member that has reached version {@code atLeast}. */
+    /**
+     * To one of the {@link dev.shardlog.cluster.ServingNodes}, which answers only if it has joined since it started.
+     *
+     * @param awaited a version that it should wait a moment for
+     */
+    @WireName("metadata.ask-seen")
+    public record AskSeen(String name, long awaited) implements Request<Seen> {}
+
+    /** To any member, or serving node, that has reached version {@code atLeast}. */
     @WireName("metadata.fetch-state")
     public record FetchState(long atLeast) implements Request<Piece> {}
 

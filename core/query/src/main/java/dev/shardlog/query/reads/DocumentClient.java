@@ -74,7 +74,7 @@ public final class DocumentClient {
     public <T> CompletableFuture<T> read(Function<Reader, CompletableFuture<T>> request) {
         return access.begin()
                 .thenCompose(ready -> access.persist(
-                        () -> access.metadata.sync().thenCompose(state -> request.apply(new Attempt(state)))));
+                        () -> access.metadata.confirmed().thenCompose(state -> request.apply(new Attempt(state)))));
     }
 
     /** One attempt at a request, by one state. */
@@ -102,7 +102,7 @@ public final class DocumentClient {
         /** Either there is no such name, or it stands for another index or generation by now, or its index is very new. */
         private CompletableFuture<Got> explainAbsence(String name, String index) {
             return (Names.isIndex(state, index) ? Done.now() : applied())
-                    .thenCompose(ready -> access.metadata.sync())
+                    .thenCompose(ready -> access.metadata.confirmed())
                     .thenApply(latest -> {
                         var _ = access.mappings.resolve(latest, name);
                         throw Failure.retryable("the replica that was asked has no index [" + index + "]");

@@ -60,12 +60,39 @@ public final class Access {
                 : completedFuture(state);
     }
 
-    /** The state to search by. Only the metadata knows the last refresh, so without it no search can be known to be right. */
+    /** The state to search by. With any other, a search could miss a refresh or a change of names. */
     public CompletableFuture<ClusterState> confirmed() {
-        return persist(metadata::sync).exceptionally(error -> {
-            throw Failure.retryable("a search needs the metadata, to know that it misses no refresh: "
+        return persist(metadata::confirmed).exceptionally(error -> {
+            throw Failure.retryable("a search needs the metadata, or every writer and indexer, to know that it misses no refresh: "
                     + Failure.of(error).getMessage());
         });
+    }
+
+    /** A state that reflects every change from over {@code ageMillis} before it was asked for. */
+    public record Dated(ClusterState state, long ageMillis) {}
+
+    /**
+     * As {@link #confirmed()}, but the last state that was confirmed will do while the metadata is away, if it is no older than this.
+     *
+     * @param mostAgeMillis {@link Long#MAX_VALUE} if the caller has named no bound, and so takes no old state
+     */
+    public CompletableFuture<Dated> confirmed(long mostAgeMillis) {
+        if (mostAgeMillis == Long.MAX_VALUE) {
+            return confirmed().thenApply(state -> new Dated(state, 0));
+        }
+        long ageMillis = metadata.confirmedAgoMillis();
+        Dated last = new Dated(metadata.state(), ageMillis);
+        if (ageMillis <= mostAgeMillis && !metadata.reachable()) {
+            return completedFuture(last);
+        }
+        CompletableFuture<Dated> now = confirmed(Long.MAX_VALUE);
+        return ageMillis > mostAgeMillis
+                ? now
+                : loop.within(loop.timings().linkSilence(), "reading the metadata", now)
+                        .exceptionally(error -> {
+                            var _ = Failure.of(error);
+                            return last;
+                        });
     }
 
     /** Answers from a confirmed state, and tries again while that fails transiently. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What one node could find out about the cluster in a short time. It is immutable, so any thread may judge it.
  *
  * @param confirmed whether the metadata store answered, so that {@code state} is current
+ * @param readable whether gets and searches can confirm a state, which they may without the metadata store
  * @param conditions null if the metadata store did not give them
  * @param tails of the shards whose writer confirmed that it takes their writes
  * @param unwritable what each writer that answered has said of its shards. Only those are asked whose word the metadata store
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record Survey(
         ClusterState state,
         boolean confirmed,
+        boolean readable,
         @Nullable Map<String, Condition> conditions,
         Map<Integer, Long> tails,
         Map<String, List<Integer>> unwritable,

@@ -91,6 +91,7 @@ public final class Surveyor {
     /** Never fails. */
     public CompletableFuture<Survey> survey() {
         CompletableFuture<Optional<Map<String, Condition>>> conditions = conditions();
+        CompletableFuture<Optional<ClusterState>> readable = attempt(METADATA_WAIT, metadata.confirmed());
         return attempt(METADATA_WAIT, metadata.sync()).thenCompose(synced -> {
             ClusterState state = synced.orElseGet(metadata::state);
             CompletableFuture<Map<Integer, Long>> tails =
@@ -101,10 +102,11 @@ public final class Surveyor {
             CompletableFuture<Optional<Map<Address, String>>> waits = synced.isPresent()
                     ? completedFuture(Optional.empty())
                     : attempt(METADATA_WAIT, cluster.metadataWaits());
-            return CompletableFuture.allOf(conditions, tails, unwritable, waits)
+            return CompletableFuture.allOf(readable, conditions, tails, unwritable, waits)
                     .thenApply(done -> new Survey(
                             state,
                             synced.isPresent(),
+                            readable.join().isPresent(),
                             conditions.join().orElse(null),
                             tails.join(),
                             unwritable.join(),

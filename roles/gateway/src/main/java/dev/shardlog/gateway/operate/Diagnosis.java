@@ -2,6 +2,7 @@ package dev.shardlog.gateway.operate;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.Status.NodeView;
@@ -129,7 +130,7 @@ final class Diagnosis {
             reasons.add(
                     survey.confirmed()
                             ? "no replica answers queries for " + describe(unsearchable)
-                            : "no search is answered without the metadata store");
+                            : "no search is answered without the metadata store, unless it gives max_staleness: some writer or indexer is away or has restarted");
         }
         boolean red = !reasons.isEmpty();
         if (!survey.confirmed() || survey.conditions() == null) {
@@ -142,6 +143,9 @@ final class Diagnosis {
             }
         });
         state.backends().keySet().forEach(backend -> room(backend).complaint().ifPresent(reasons::add));
+        state.members().values().stream()
+                .filter(member -> ServingNodes.isAnnounced(member) && !state.hasLeft(member.name()))
+                .forEach(member -> reasons.add(member.name() + " is new, and joins once another writer or indexer answers it, or all are declared lost"));
         reasons.addAll(Losses.of(state));
         reasons.addAll(archiveTrouble());
         List<Integer> away = shardsWhere(this::hasFallenBack);
@@ -228,17 +232,17 @@ final class Diagnosis {
         return member != null && member.up();
     }
 
-    /** Each search asks the metadata store for the refreshes and names that it must reflect. */
+    /** Each search must confirm the refreshes and names that it reflects. Only the metadata store passes on replicas' conditions. */
     private boolean answersQueries(Shard shard) {
         if (state.layout().isEmpty()) {
             return true;
         }
-        return survey.confirmed()
+        return (survey.confirmed() || survey.readable())
                 && state.layout().replicasOf(shard.number()).stream()
                         .map(state.members()::get)
                         .anyMatch(replica -> replica != null
                                 && replica.up()
-                                && (condition(replica.name()).ready()
+                                && (!survey.confirmed() || condition(replica.name()).ready()
                                         || condition(replica.name()).figures().getOrDefault("serving", 0L) == 1));
     }
 

@@ -1,0 +1,65 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.loglet.Registry.Liveness;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The writers and indexers of a cluster with search. Only they answer clients, so the newest of their states has every change that
+ * a client can know of, and reads can go by it while the metadata has no majority. {@code testing/model/outage.pml} checks this.
+ *
+ * <p>That holds only if a node that asks all on its list cannot overlook another. So one that is added, or has a new address, is
+ * first <i>announced</i>: it is listed as down. It joins only once a node that has joined before has seen that.
+ */
+public final class ServingNodes {
+    private ServingNodes() {}
+
+    /** In a plain log nothing goes by their states. */
+    public static boolean standIn(ClusterState state) {
+        return state.isCreated() && !state.layout().isEmpty() && Eras.dispute(state) == null;
+    }
+
+    /** All that may answer a client, whether or not they are up, or have ever joined. */
+    public static List<String> names(ClusterState state) {
+        return Stream.concat(
+                        state.members().values().stream()
+                                .filter(member -> serves(member.role()) && !state.hasLeft(member.name()))
+                                .map(Member::name),
+                        state.settings().expected().entrySet().stream()
+                                .filter(node -> serves(node.getValue()))
+                                .map(Map.Entry::getKey))
+                .distinct()
+                .toList();
+    }
+
+    /** Those whose word lets an announced node join. With none, it needs nobody's. */
+    public static List<Member> sponsors(ClusterState state) {
+        return state.members().values().stream()
+                .filter(member -> serves(member.role()) && !isAnnounced(member) && member.liveness() != Liveness.LOST)
+                .toList();
+    }
+
+    /** Whether some node may not know that one of this name runs at this address. Those that the cluster was created with are awaited. */
+    public static boolean isStranger(ClusterState state, Member node) {
+        Member known = state.members().get(node.name());
+        return standIn(state)
+                && serves(node.role())
+                && (known == null
+                        ? !state.settings().expected().containsKey(node.name())
+                        : !known.address().equals(node.address()));
+    }
+
+    /** No run draws a negative incarnation. */
+    public static Member announcing(Member node) {
+        return node.with(-node.incarnation(), Liveness.DOWN);
+    }
+
+    public static boolean isAnnounced(Member member) {
+        return member.incarnation() < 0;
+    }
+
+    public static boolean serves(Role role) {
+        return role == Role.WRITER || role == Role.INDEXER;
+    }
+}
