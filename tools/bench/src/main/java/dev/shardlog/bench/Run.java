@@ -1,5 +1,6 @@
 package dev.shardlog.bench;
 
+import dev.shardlog.bench.load.TimelineLoads;
 import dev.shardlog.bench.load.Catalog;
 import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.load.Generator;
@@ -75,6 +76,7 @@ public final class Run {
     private final Switches switches;
     private final Gauges gauges;
     private final Queries queries;
+    private final TimelineLoads loads;
     private final Timeline timeline;
     private final Follower checker;
     private final Meeting meeting;
@@ -90,9 +92,10 @@ public final class Run {
         switches = new Switches(stage, first);
         gauges = new Gauges(stage, traffic, site.nodes());
         queries = new Queries(stage, traffic);
+        loads = new TimelineLoads(stage, traffic);
         meeting = new Meeting(stage);
         timeline =
-                new Timeline(stage, switches, site.nodes().map(nodes -> new Faults(stage, nodes, switches, traffic)));
+                new Timeline(stage, switches, loads, site.nodes().map(nodes -> new Faults(stage, nodes, switches, traffic)));
         checker = new Follower(stage, new Scenario.Reader("verdict-checker", 0, List.of(), null), auditor);
     }
 
@@ -345,11 +348,10 @@ public final class Run {
     }
 
     private Findings findings(Generator generator, double uncollected) {
-        List<Follower.CatchUp> catchUps = followers.stream()
-                .flatMap(follower -> follower.catchUps().stream())
+        List<Follower.CatchUp> catchUps = Stream.concat(timeline.catchUps().stream(), followers.stream().flatMap(follower -> follower.catchUps().stream()))
                 .toList();
         Measures measures = new Measures(
-                stage, queries, switches, timeline.hits(), catchUps, gauges, generator.lateness(), uncollected);
+                stage, queries, loads, switches, timeline.hits(), catchUps, gauges, generator.lateness(), uncollected);
         Map<String, Figure> metrics = measures.all();
         Spread late = Spread.of(List.of(generator.lateness()), 0, Double.POSITIVE_INFINITY);
         stage.verdict().tested(Promise.GENERATOR_KEEPS_TIME, late.count());

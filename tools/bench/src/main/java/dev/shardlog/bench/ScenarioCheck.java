@@ -37,6 +37,16 @@ final class ScenarioCheck {
                         throw refusal(event, "there is no backend '" + order.to() + "'");
                     }
                 }
+                case Event.Reload _ -> {
+                    if (!scenario.sizes().containsKey("upsert")) {
+                        throw refusal(event, "sizes has no 'upsert'");
+                    }
+                }
+                case Event.Refresh _ -> {
+                    if (!indexed) {
+                        throw refusal(event, "the cluster has no indexers");
+                    }
+                }
                 case Event.Fault fault -> {
                     if (!own) {
                         throw refusal(event, "faults hit only a cluster that this command starts, so leave out --url");

@@ -39,6 +39,7 @@ public final class LoadClients implements AutoCloseable {
     private final AtomicLong backlogBytes = new AtomicLong();
     private final LongAdder writes = new LongAdder();
     private final LongAdder bytes = new LongAdder();
+    private final ShardlogClient errandsClient;
     private final Sender errands;
     private long pastAttempts;
 
@@ -52,7 +53,8 @@ public final class LoadClients implements AutoCloseable {
                 : IntStream.range(0, zones.size())
                         .mapToObj(zone -> newClient(zone).http())
                         .toList();
-        this.errands = add(newClient(0).newProducer(UNBOUNDED));
+        this.errandsClient = newClient(0);
+        this.errands = newFeed();
     }
 
     /** The producer of the preload, of probes, and of the writes that are read back. */
@@ -117,6 +119,11 @@ public final class LoadClients implements AutoCloseable {
     ShardlogClient newClient(int number) {
         clients.add(connector.apply(zones.get(number % zones.size())));
         return clients.getLast();
+    }
+
+    /** A producer with the default timeouts. */
+    Sender newFeed() {
+        return add(errandsClient.newProducer(UNBOUNDED));
     }
 
     Sender newSender(ShardlogClient client, Scenario.Producers group) {

@@ -45,6 +45,21 @@ public sealed interface Figure {
         }
     }
 
+    /** One figure divided by another, each of all parts. */
+    @WireName("Relative")
+    record Relative(Figure dividend, Figure divisor) implements Figure {
+        @Override
+        public double value() {
+            // A baseline in which something never finished must not make every value look small.
+            return divisor.value() == 0 || Double.isInfinite(divisor.value()) ? Double.NaN : dividend.value() / divisor.value();
+        }
+
+        @Override
+        public Figure merge(Figure other) {
+            return new Relative(dividend.merge(((Relative) other).dividend), divisor.merge(((Relative) other).divisor));
+        }
+    }
+
     /** A quantile of all parts' waits together, in the worst of some periods. */
     @WireName("Quantile")
     record Quantile(double fraction, List<Spread> periods) implements Figure {

@@ -1,5 +1,6 @@
 package dev.shardlog.bench.metrics;
 
+import dev.shardlog.bench.load.TimelineLoads;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.load.Queries;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 public record Measures(
         Stage stage,
         Queries queries,
+        TimelineLoads loads,
         Switches switches,
         List<Hit> hits,
         List<Follower.CatchUp> catchUps,
@@ -37,6 +39,7 @@ public record Measures(
 
     private static final double BEFORE_SEAL_S = 1;
     private static final double AFTER_SEAL_S = 2;
+    private static final double BEST_OVER_S = 3;
     private static final double LEAST_THREAD_SHARE = 0.005;
     private static final double FOR_EVER = Double.POSITIVE_INFINITY;
 
@@ -71,7 +74,11 @@ public record Measures(
                 .filter(hit -> check.spareFaulted() && hit.overlaps(fromS, toS))
                 .flatMap(hit -> hit.shards().stream())
                 .collect(Collectors.toSet());
-        return of(check.metric(), new Scope(fromS, toS, event, spared));
+        Figure figure = of(check.metric(), new Scope(fromS, toS, event, spared));
+        Scenario.Baseline base = check.dividedBy();
+        return base == null
+                ? figure
+                : new Figure.Relative(figure, of(base.metric(), new Scope(base.fromS(), base.toS(), Optional.empty(), Set.of())));
     }
 
     /** Every metric of the whole run, then the figures that help to read them, by name. */
@@ -120,7 +127,7 @@ public record Measures(
             Scope own = new Scope(0, FOR_EVER, Optional.of(event.id()), Set.of());
             List<Metric> metrics = event instanceof Event.Switch
                     ? List.of(Metric.SWITCH_S, Metric.JOIN_WORST_SHARD_P99_MS)
-                    : List.of(Metric.RECOVER_S);
+                    : event instanceof Event.Fault ? List.of(Metric.RECOVER_S) : List.of();
             metrics.forEach(metric -> all.put(metric.label() + "." + event.id(), of(metric, own)));
         }
         return all;
@@ -165,6 +172,12 @@ public record Measures(
             case QUERY_REFUSAL_P99_MS -> quantile(0.99, Spread.of(List.of(queries.failures()), fromS, toS));
             case QUERY_GOODPUT_PER_S ->
                 perSecond(queries.good(), stage.scenario().queries() != null, fromS, toS);
+            case QUERY_BEST_GOODPUT_PER_S ->
+                new Total(worst(DoubleStream.iterate(fromS, atS -> atS + BEST_OVER_S <= toS, atS -> atS + 1)
+                        .map(atS -> perSecond(queries.good(), stage.scenario().queries() != null, atS, atS + BEST_OVER_S).value())));
+            case RELOAD_WRITES_PER_S ->
+                perSecond(loads.reloaded(), stage.scenario().timeline().stream().anyMatch(Event.Reload.class::isInstance), fromS, toS);
+            case REFRESH_MAX_MS -> quantile(1, Spread.of(List.of(loads.refreshes()), fromS, toS));
             case FLOOD_SERVED_PER_S -> perSecond(queries.flooded(), queries.hasFlood(), fromS, toS);
             case SNAPSHOT_BYTES_PER_BYTE -> gauges.snapshotBytesPerByte(fromS, toS);
             case ATTEMPTS_PER_WRITE ->

@@ -88,6 +88,10 @@ public final class BenchNode {
         return entry.name();
     }
 
+    public String zone() {
+        return config.zone();
+    }
+
     public Role role() {
         return entry.role();
     }

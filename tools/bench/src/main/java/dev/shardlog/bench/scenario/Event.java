@@ -1,5 +1,6 @@
 package dev.shardlog.bench.scenario;
 
+import dev.shardlog.protocol.Limits;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shardlog.cluster.Role;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "action")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Event.Switch.class, name = "switch"),
+    @JsonSubTypes.Type(value = Event.Reload.class, name = "reload"),
+    @JsonSubTypes.Type(value = Event.Refresh.class, name = "refresh"),
     @JsonSubTypes.Type(value = Event.Pause.class, name = "pause"),
     @JsonSubTypes.Type(value = Event.Kill.class, name = "kill"),
     @JsonSubTypes.Type(value = Event.SaveDisk.class, name = "save_disk"),
@@ -44,6 +47,22 @@ public sealed interface Event {
         public Switch {
             Rules.event(id, atS, 0);
             Rules.present(to, "to");
+        }
+    }
+
+    /** Each feed upserts one batch after another, as fast as they are acknowledged. */
+    record Reload(String id, double atS, @Nullable When when, double forS, int feeds, int batch) implements Event {
+        public Reload {
+            Rules.event(id, atS, forS);
+            Rules.that(feeds > 0 && feeds <= 1000, "feeds must be 1 to 1000");
+            Rules.that(batch > 0 && batch <= Limits.REQUEST_WRITES, "batch must be 1 to " + Limits.REQUEST_WRITES);
+        }
+    }
+
+    /** Refreshes the index, and again at most once a second. */
+    record Refresh(String id, double atS, @Nullable When when, double forS) implements Event {
+        public Refresh {
+            Rules.event(id, atS, forS);
         }
     }
 
@@ -94,7 +113,7 @@ public sealed interface Event {
         }
     }
 
-    /** Drops traffic with the roles in {@code cutFrom}, which may also name {@code all}. Clients still reach it. */
+    /** Drops traffic with those that {@code cutPick} picks of the roles in {@code cutFrom}, which may also name {@code all}. Clients still reach it. */
     record Partition(
             String id,
             double atS,
@@ -103,6 +122,7 @@ public sealed interface Event {
             Pick pick,
             double forS,
             List<String> cutFrom,
+            Pick cutPick,
             String direction)
             implements Fault {
         public Partition {
@@ -110,6 +130,10 @@ public sealed interface Event {
             pick = Rules.pick(pick, role);
             Rules.that(cutFrom != null && !cutFrom.isEmpty(), "cut_from is required");
             cutFrom.forEach(Rules::role);
+            cutPick = Objects.requireNonNullElse(cutPick, new Pick.All());
+            Rules.that(
+                    cutPick instanceof Pick.All || cutPick instanceof Pick.Index || cutPick instanceof Pick.Zone,
+                    "cut_pick must be all, an index or a zone");
             direction = Objects.requireNonNullElse(direction, "both");
             Rules.that(direction.equals("both") || direction.equals("outbound"), "direction must be both or outbound");
         }

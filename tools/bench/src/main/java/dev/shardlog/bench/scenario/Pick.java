@@ -14,6 +14,9 @@ public sealed interface Pick {
     /** Counts from 0, in the order that the nodes were created. */
     record Index(int index) implements Pick {}
 
+    /** Counts from 0, in the order of the zones' names. */
+    record Zone(int index) implements Pick {}
+
     /** One node that serves this shard now. */
     record Serving(int shard) implements Pick {}
 
@@ -32,12 +35,13 @@ public sealed interface Pick {
             case "\"all\"" -> new All();
             case "\"leader\"" -> new Leader();
             case String key when key.equals("index") && number >= 0 -> new Index(number);
+            case String key when key.equals("zone") && number >= 0 -> new Zone(number);
             case String key when key.equals("shard") && number >= 0 -> new Serving(number);
             case String key when key.equals("random") && number > 0 -> new Drawn(number);
             case String key when key.equals("same_as") && value.isString() -> new SameAs(value.asString());
             default ->
                 throw Failure.invalid(json + " is not \"all\", \"leader\", {\"index\": n}, {\"shard\": n},"
-                        + " {\"random\": n} or {\"same_as\": id}");
+                        + " {\"zone\": n}, {\"random\": n} or {\"same_as\": id}");
         };
     }
 }

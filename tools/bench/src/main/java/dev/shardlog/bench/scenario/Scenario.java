@@ -271,6 +271,14 @@ public record Scenario(
         }
     }
 
+    /** What a check's value is divided by, so that its limit holds on machines of any speed. */
+    public record Baseline(Metric metric, double fromS, double toS) {
+        public Baseline {
+            Rules.present(metric, "metric");
+            Rules.period(fromS, toS);
+        }
+    }
+
     /** A limit on a metric, over the writes due in a period or over one event. */
     public record Check(
             Metric metric,
@@ -279,7 +287,8 @@ public record Scenario(
             @Nullable Double fromS,
             @Nullable Double toS,
             @Nullable String event,
-            boolean spareFaulted) {
+            boolean spareFaulted,
+            @Nullable Baseline dividedBy) {
         public Check {
             Rules.present(metric, "metric");
             Rules.that(atMost != null || atLeast != null, "'at_most' or 'at_least' is missing");

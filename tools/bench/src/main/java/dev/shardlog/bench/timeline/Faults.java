@@ -1,5 +1,10 @@
 package dev.shardlog.bench.timeline;
 
+import dev.shardlog.bench.scenario.Metric;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.bench.load.Follower;
+import dev.shardlog.bench.Calls;
+import dev.shardlog.bench.scenario.Pick;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.DueWrites;
 import dev.shardlog.bench.load.LoadClients;
@@ -23,6 +28,8 @@ import java.util.stream.Stream;
 
 /** Applies each fault to the nodes that it picks, undoes it, and times the recovery. Any thread may call. */
 public final class Faults {
+    private static final double CATCH_UP_POLL_S = 0.25;
+
     private interface Step {
         void on(BenchNode node) throws IOException, InterruptedException;
     }
@@ -36,6 +43,7 @@ public final class Faults {
     private final LoadClients traffic;
     private final Picker picker;
     private final List<Hit> hits = new CopyOnWriteArrayList<>();
+    private final List<Follower.CatchUp> catchUps = new CopyOnWriteArrayList<>();
 
     public Faults(Stage stage, Nodes nodes, Switches switches, LoadClients traffic) {
         this.stage = stage;
@@ -50,7 +58,7 @@ public final class Faults {
         return switch (event) {
             case Event.Partition _, Event.HoldSeal _, Event.ClockSkew _, Event.Brownout _ -> true;
             case Event.Kill kill -> kill.loseUnsynced();
-            case Event.Switch _, Event.Pause _, Event.SaveDisk _ -> false;
+            case Event.Switch _, Event.Reload _, Event.Refresh _, Event.Pause _, Event.SaveDisk _ -> false;
         };
     }
 
@@ -65,8 +73,10 @@ public final class Faults {
     /** Returns when the fault is over, and every shard has taken a write since or the run has given up on that. */
     void inflict(Event.Fault fault) throws InterruptedException {
         List<BenchNode> victims;
+        Plan plan;
         try {
             victims = picker.pick(fault);
+            plan = plan(fault, victims);
         } catch (Failure nobody) {
             stage.verdict().broken(Promise.FAULTS_ARE_APPLIED, fault.id() + ": " + nobody.getMessage());
             return;
@@ -77,7 +87,6 @@ public final class Faults {
                 .filter(shard -> !(fault instanceof Event.HoldSeal))
                 .map(ShardList.ShardView::shard)
                 .collect(Collectors.toSet());
-        Plan plan = plan(fault, victims);
         String what =
                 plan.words() + " " + (names.size() == nodes.all().size() ? "every node" : String.join(", ", names));
         stage.say().accept(fault.id() + ": " + what);
@@ -90,9 +99,32 @@ public final class Faults {
         each(fault, involved, plan.end());
         stage.verdict().tested(Promise.FAULTS_ARE_APPLIED, 1);
         hits.add(new Hit(fault.id(), what, fromS, toS, recoverS(fault, toS), shards));
+        if (stage.scenario().limits(Metric.CATCH_UP_S) && fault.role().equals(Role.INDEXER.label())) {
+            catchUps.add(new Follower.CatchUp(toS, catchUpS(names, toS)));
+        }
     }
 
-    private Plan plan(Event.Fault fault, List<BenchNode> victims) {
+    List<Follower.CatchUp> catchUps() {
+        return List.copyOf(catchUps);
+    }
+
+    /** Until these indexers say that they are ready. What one said before a pause would count too, so it waits for a later report. */
+    private double catchUpS(List<String> indexers, double endS) throws InterruptedException {
+        stage.clock().sleepUntil(endS + 1);
+        while (stage.clock().nowS() < stage.scenario().durationS() + (double) LoadClients.PATIENCE.toSeconds()) {
+            if (Calls.attempt(stage.api().status())
+                    .filter(status -> status.nodes().stream()
+                            .filter(node -> indexers.contains(node.name()))
+                            .allMatch(node -> node.figures().containsKey("lag_millis") && node.waitingFor().isEmpty()))
+                    .isPresent()) {
+                return stage.clock().nowS() - endS;
+            }
+            stage.clock().sleepUntil(stage.clock().nowS() + CATCH_UP_POLL_S);
+        }
+        return Double.POSITIVE_INFINITY;
+    }
+
+    private Plan plan(Event.Fault fault, List<BenchNode> victims) throws InterruptedException {
         Step lift = node -> node.lift(fault.id());
         return switch (fault) {
             case Event.Pause _ -> new Plan("pause", BenchNode::pause, BenchNode::thaw);
@@ -103,11 +135,13 @@ public final class Faults {
                                 + (kill.disk().equals(Event.Kill.SAME) ? "" : " (back on disk '" + kill.disk() + "')"),
                         node -> node.kill(kill.loseUnsynced(), kill.disk()),
                         BenchNode::restart);
-            case Event.Partition partition ->
-                new Plan(
-                        "cut " + partition.cutFrom() + " (" + partition.direction() + ") from",
-                        node -> node.impair(fault.id(), sideOf(node, partition, victims)),
+            case Event.Partition partition -> {
+                List<BenchNode> named = picker.cutFrom(partition);
+                yield new Plan(
+                        "cut " + (partition.cutPick() instanceof Pick.All ? partition.cutFrom() : named.stream().map(BenchNode::name).toList()) + " (" + partition.direction() + ") from",
+                        node -> node.impair(fault.id(), sideOf(node, partition, victims, named)),
                         lift);
+            }
             case Event.HoldSeal hold ->
                 new Plan(
                         "hold seals for " + hold.delayS() + " s at",
@@ -123,10 +157,7 @@ public final class Faults {
     }
 
     /** The victims stay in touch with each other, unless they are all of a role that they are cut from. */
-    private Impairment sideOf(BenchNode node, Event.Partition partition, List<BenchNode> victims) {
-        List<BenchNode> named = partition.cutFrom().stream()
-                .flatMap(role -> nodes.of(role).stream())
-                .toList();
+    private static Impairment sideOf(BenchNode node, Event.Partition partition, List<BenchNode> victims, List<BenchNode> named) {
         List<BenchNode> far = victims.containsAll(named)
                 ? named
                 : named.stream().filter(peer -> !victims.contains(peer)).toList();

@@ -48,7 +48,7 @@ final class Picker {
     /** Throws a {@link Failure} if there is no such node. */
     List<BenchNode> pick(Event.Fault fault) throws InterruptedException {
         try {
-            List<BenchNode> chosen = choose(fault, nodes.of(fault.role()));
+            List<BenchNode> chosen = choose(fault, fault.pick(), nodes.of(fault.role()));
             if (chosen.isEmpty()) {
                 throw Failure.invalid("no " + fault.role() + " fits the pick " + fault.pick());
             }
@@ -60,8 +60,24 @@ final class Picker {
         }
     }
 
-    private List<BenchNode> choose(Event.Fault fault, List<BenchNode> ofRole) throws InterruptedException {
-        return switch (fault.pick()) {
+    /** The other side of a partition. */
+    List<BenchNode> cutFrom(Event.Partition partition) throws InterruptedException {
+        List<BenchNode> named = partition.cutFrom().stream()
+                .flatMap(role -> nodes.of(role).stream())
+                .toList();
+        List<BenchNode> chosen = choose(partition, partition.cutPick(), named);
+        if (chosen.isEmpty() && !(partition.cutPick() instanceof Pick.All)) {
+            throw Failure.invalid("none of " + partition.cutFrom() + " fits the pick " + partition.cutPick());
+        }
+        return chosen;
+    }
+
+    private List<BenchNode> choose(Event.Fault fault, Pick pick, List<BenchNode> ofRole) throws InterruptedException {
+        return switch (pick) {
+            case Pick.Zone(int index) -> {
+                List<String> zone = nodes.all().stream().map(BenchNode::zone).distinct().sorted().skip(index).limit(1).toList();
+                yield ofRole.stream().filter(node -> zone.contains(node.zone())).toList();
+            }
             case Pick.All _ -> ofRole;
             case Pick.Index(int index) -> ofRole.stream().skip(index).limit(1).toList();
             case Pick.SameAs(String event) ->

@@ -1,5 +1,7 @@
 package dev.shardlog.bench.timeline;
 
+import dev.shardlog.bench.load.Follower;
+import dev.shardlog.bench.load.TimelineLoads;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.scenario.Event;
 import java.util.ArrayList;
@@ -12,9 +14,11 @@ public final class Timeline {
 
     private final Stage stage;
     private final Switches switches;
+    private final TimelineLoads loads;
     private final Optional<Faults> faults;
 
-    public Timeline(Stage stage, Switches switches, Optional<Faults> faults) {
+    public Timeline(Stage stage, Switches switches, TimelineLoads loads, Optional<Faults> faults) {
+        this.loads = loads;
         this.stage = stage;
         this.switches = switches;
         this.faults = faults;
@@ -32,6 +36,11 @@ public final class Timeline {
 
     public List<Hit> hits() {
         return faults.map(Faults::hits).orElse(List.of());
+    }
+
+    /** Of indexers after their faults, if a check asks for that. */
+    public List<Follower.CatchUp> catchUps() {
+        return faults.map(Faults::catchUps).orElse(List.of());
     }
 
     void fire(Event event) throws InterruptedException {
@@ -54,6 +63,14 @@ public final class Timeline {
                                         : "shards " + order.shards().text()) + " to " + order.to());
                 // An order may be refused for ever, and the end of the run must not wait for that.
                 stage.workers().start(switches.open(order));
+            }
+            case Event.Reload reload -> {
+                stage.say().accept(reload.id() + ": " + reload.feeds() + " feeds reload the catalog");
+                loads.reload(reload);
+            }
+            case Event.Refresh refresh -> {
+                stage.say().accept(refresh.id() + ": refresh the index");
+                loads.refresh(refresh);
             }
             case Event.Fault fault -> faults.orElseThrow().inflict(fault);
         }
