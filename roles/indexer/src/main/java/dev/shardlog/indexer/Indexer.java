@@ -133,10 +133,20 @@ public final class Indexer {
                 get -> hosted.ofShard(get.shard()).replica().get(get));
         served.serve(
                 IndexerMessages.SurveyPartitions.class,
-                survey -> searches.survey(survey, () -> searchable(survey.targets(), survey.evenIfLagging(), survey.asker().maxStalenessMillis())));
+                survey -> searches.survey(
+                        survey,
+                        () -> searchable(
+                                survey.targets(),
+                                survey.evenIfLagging(),
+                                survey.asker().maxStalenessMillis())));
         served.serve(
                 IndexerMessages.SearchPartitions.class,
-                search -> searches.search(search, () -> searchable(search.targets(), search.evenIfLagging(), search.asker().maxStalenessMillis()))
+                search -> searches.search(
+                                search,
+                                () -> searchable(
+                                        search.targets(),
+                                        search.evenIfLagging(),
+                                        search.asker().maxStalenessMillis()))
                         .thenApply(parts -> unlessDropped(search.search(), parts)));
         served.serve(
                 PinMessages.Open.class,
@@ -146,7 +156,12 @@ public final class Indexer {
         served.serve(IndexerMessages.Analyze.class, searches::analyze);
         served.serve(
                 IndexerMessages.LookUpWords.class,
-                asked -> searches.lookUp(asked, () -> searchable(asked.targets(), asked.evenIfLagging(), asked.asker().maxStalenessMillis())));
+                asked -> searches.lookUp(
+                        asked,
+                        () -> searchable(
+                                asked.targets(),
+                                asked.evenIfLagging(),
+                                asked.asker().maxStalenessMillis())));
         served.serve(
                 AskProgress.class,
                 asked -> CompletableFuture.completedFuture(hosted.progress(warm ? asked.shards() : List.of())));
@@ -236,7 +251,8 @@ public final class Indexer {
                 holdings.stream().map(holding -> holding.report(state, warm)).toList()));
     }
 
-    private CompletableFuture<List<Replica>> searchable(List<IndexerMessages.Target> targets, boolean evenIfLagging, long mostStaleMillis) {
+    private CompletableFuture<List<Replica>> searchable(
+            List<IndexerMessages.Target> targets, boolean evenIfLagging, long mostStaleMillis) {
         if (!warm && !evenIfLagging) {
             throw Failure.retryable(around.name() + " is " + WARMING);
         }

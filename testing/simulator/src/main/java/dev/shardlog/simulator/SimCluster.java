@@ -251,7 +251,7 @@ public final class SimCluster {
             case OBJECT_STORE -> throw new IllegalArgumentException(role.label() + " is not simulated");
         }
         if (servesHttp && (role == Role.WRITER || role == Role.INDEXER)) {
-            gateways.put(name, parts.startGateway());
+            gateways.put(name, parts.startGateway(this::saw));
         }
     }
 

@@ -7,6 +7,7 @@ import dev.shardlog.broker.BrokerBackend;
 import dev.shardlog.broker.BrokerTuning;
 import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
@@ -37,6 +38,7 @@ import dev.shardlog.writer.Writer;
 import dev.shardlog.writer.WriterTuning;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Builds each role on a simulated process, as a real node does on its host. */
@@ -162,15 +164,11 @@ final class SimRoles {
                 new IndexerTuning(Duration.ofMillis(600), 1L << node.random().nextInt(15, 21), 1 << 20, 2, 16 << 10));
     }
 
-    Gateway startGateway() {
-        return Gateway.connect(
-                node,
-                network,
-                new MetadataClient(node, network, metadata),
-                backends,
-                node.name(),
-                TOKEN,
-                HeapPool.unlimited());
+    /** @param watcher sees the states of its own copy, which can be ahead of the process's */
+    Gateway startGateway(Consumer<ClusterState> watcher) {
+        MetadataClient own = new MetadataClient(node, network, metadata);
+        own.onChange(() -> watcher.accept(own.state()));
+        return Gateway.connect(node, network, own, backends, node.name(), TOKEN, HeapPool.unlimited());
     }
 
     private LogReader reader(Duration pace) {

@@ -2,8 +2,6 @@ package dev.shardlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,10 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the model in {@code testing/model}, and that it can fail. It needs {@code spin} and {@code gcc}. */
 @Tag("outside")
@@ -102,7 +102,15 @@ class ModelTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"WITHOUT_ASKING_ALL", "WITHOUT_ABSTAINING", "WITHOUT_SAME_LIST", "WITHOUT_INTRODUCTION", "WITHOUT_HANDING_OVER", "REACH_ADOPTION"})
+    @ValueSource(
+            strings = {
+                "WITHOUT_ASKING_ALL",
+                "WITHOUT_ABSTAINING",
+                "WITHOUT_SAME_LIST",
+                "WITHOUT_INTRODUCTION",
+                "WITHOUT_HANDING_OVER",
+                "REACH_ADOPTION"
+            })
     void aReadWithoutTheMetadataNeedsEachGuard(String definition) throws Exception {
         assertThat(search(OUTAGE, definition, "-O0")).contains("assertion violated");
     }
@@ -111,7 +119,8 @@ class ModelTest {
         return search(MODEL, definitions, optimisation);
     }
 
-    private String search(Path model, String definitions, String optimisation) throws IOException, InterruptedException {
+    private String search(Path model, String definitions, String optimisation)
+            throws IOException, InterruptedException {
         List<String> spin = new ArrayList<>(List.of("spin"));
         for (String definition : definitions.split(" ", -1)) {
             spin.add("-D" + definition);

@@ -68,7 +68,10 @@ class ReadsWithoutMetadataTest {
                     .isTrue();
             long startNs = scene.world.nowNs();
             for (String node : servers()) {
-                assertThat(ask(node, "GET /shop/_doc/a", "").json().at("/_source/n").asInt())
+                assertThat(ask(node, "GET /shop/_doc/a", "")
+                                .json()
+                                .at("/_source/n")
+                                .asInt())
                         .isEqualTo(n);
             }
             assertThat(Duration.ofNanos(scene.world.nowNs() - startNs)).isLessThan(Duration.ofSeconds(2));
@@ -142,8 +145,10 @@ class ReadsWithoutMetadataTest {
             Member member = cluster.state().members().get(name);
             scene.world.await(scene.clients.commit(new MemberCommand.Judge(name, member.incarnation(), Liveness.LOST)));
         }
-        scene.until("it has every shard", () -> cluster.state().shards().stream()
-                .allMatch(shard -> shard.owner().equals(added)));
+        scene.until(
+                "it has every shard",
+                () -> cluster.state().shards().stream()
+                        .allMatch(shard -> shard.owner().equals(added)));
     }
 
     @Test
@@ -155,7 +160,8 @@ class ReadsWithoutMetadataTest {
 
         scene.world
                 .wires()
-                .drop(message -> message.request() instanceof AskSeen && message.to().equals(added));
+                .drop(message ->
+                        message.request() instanceof AskSeen && message.to().equals(added));
         assertThat(ask("writer-1", "GET /shop/_count", "").isTransient()).isTrue();
     }
 }

@@ -1,11 +1,11 @@
 package dev.shardlog.bench;
 
-import dev.shardlog.bench.load.TimelineLoads;
 import dev.shardlog.bench.load.Catalog;
 import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.load.Generator;
 import dev.shardlog.bench.load.LoadClients;
 import dev.shardlog.bench.load.Queries;
+import dev.shardlog.bench.load.TimelineLoads;
 import dev.shardlog.bench.load.Workload;
 import dev.shardlog.bench.metrics.BySecond;
 import dev.shardlog.bench.metrics.Cleanup;
@@ -94,8 +94,8 @@ public final class Run {
         queries = new Queries(stage, traffic);
         loads = new TimelineLoads(stage, traffic);
         meeting = new Meeting(stage);
-        timeline =
-                new Timeline(stage, switches, loads, site.nodes().map(nodes -> new Faults(stage, nodes, switches, traffic)));
+        timeline = new Timeline(
+                stage, switches, loads, site.nodes().map(nodes -> new Faults(stage, nodes, switches, traffic)));
         checker = new Follower(stage, new Scenario.Reader("verdict-checker", 0, List.of(), null), auditor);
     }
 
@@ -348,7 +348,9 @@ public final class Run {
     }
 
     private Findings findings(Generator generator, double uncollected) {
-        List<Follower.CatchUp> catchUps = Stream.concat(timeline.catchUps().stream(), followers.stream().flatMap(follower -> follower.catchUps().stream()))
+        List<Follower.CatchUp> catchUps = Stream.concat(
+                        timeline.catchUps().stream(),
+                        followers.stream().flatMap(follower -> follower.catchUps().stream()))
                 .toList();
         Measures measures = new Measures(
                 stage, queries, loads, switches, timeline.hits(), catchUps, gauges, generator.lateness(), uncollected);

@@ -1,12 +1,12 @@
 package dev.shardlog.cluster.client;
 
-import java.util.function.Supplier;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Confirms a state for reads: by the metadata's leader, or by all {@link ServingNodes} while that one is silent. */
 final class ConfirmedReads {

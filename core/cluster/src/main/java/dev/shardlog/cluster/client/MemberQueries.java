@@ -53,7 +53,8 @@ record MemberQueries(Network network, Timings timings, List<Address> members) {
     /** The members that any of them runs with. */
     CompletableFuture<List<Address>> listed() {
         return askAll(new AskList(), MemberList::members, List.<Address>of())
-                .thenApply(lists -> lists.values().stream().flatMap(List::stream).toList());
+                .thenApply(
+                        lists -> lists.values().stream().flatMap(List::stream).toList());
     }
 
     private <R, T> CompletableFuture<Map<Address, T>> askAll(Request<R> request, Function<R, T> read, T ifSilent) {

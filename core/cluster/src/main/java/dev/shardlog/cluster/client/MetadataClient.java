@@ -3,7 +3,6 @@ package dev.shardlog.cluster.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Eras;
@@ -12,21 +11,16 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.Testimony;
 import dev.shardlog.cluster.client.MemberSeeker.Served;
 import dev.shardlog.cluster.feed.MetadataProtocol;
-import dev.shardlog.cluster.feed.MetadataProtocol.AskList;
-import dev.shardlog.cluster.feed.MetadataProtocol.AskWaitingFor;
 import dev.shardlog.cluster.feed.MetadataProtocol.CommitCommand;
-import dev.shardlog.cluster.feed.MetadataProtocol.DeclareMemberLost;
 import dev.shardlog.cluster.feed.MetadataProtocol.Delta;
 import dev.shardlog.cluster.feed.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.feed.MetadataProtocol.ListConditions;
-import dev.shardlog.cluster.feed.MetadataProtocol.LocateMember;
-import dev.shardlog.cluster.feed.MetadataProtocol.MemberList;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.feed.MetadataProtocol.Outcome;
-import dev.shardlog.cluster.feed.MetadataProtocol.ProbeMember;
 import dev.shardlog.cluster.feed.MetadataProtocol.Refusal;
 import dev.shardlog.cluster.feed.MetadataProtocol.RelayCommands;
 import dev.shardlog.cluster.feed.MetadataProtocol.SyncState;
@@ -36,7 +30,6 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -44,14 +37,12 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Timings;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +173,8 @@ public final class MetadataClient implements Metadata {
                         return loop.within(
                                         patience,
                                         "fetching the metadata",
-                                        confirm(new Served<>(served.member(), outcome.delta()), since, seen.version()).thenCompose(this::handOver))
+                                        confirm(new Served<>(served.member(), outcome.delta()), since, seen.version())
+                                                .thenCompose(this::handOver))
                                 .thenCompose(now ->
                                         refusal == null ? completedFuture(now) : failedFuture(refusal.failure()));
                     });
@@ -410,15 +402,13 @@ public final class MetadataClient implements Metadata {
     private void learnMembers() {
         if (!state().isCreated()) {
             loop.detach(queries().listed().thenAccept(named -> {
-                        if (!state().isCreated()) {
-                            members = Stream.concat(
-                                            configured.stream(),
-                                            named.stream())
-                                    .distinct()
-                                    .toList();
-                            seeker.setMembers(members);
-                        }
-                    }));
+                if (!state().isCreated()) {
+                    members = Stream.concat(configured.stream(), named.stream())
+                            .distinct()
+                            .toList();
+                    seeker.setMembers(members);
+                }
+            }));
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.shardlog.cluster.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Eras;
@@ -90,7 +90,10 @@ final class PeerVersions {
     private void startRound() {
         CompletableFuture<ClusterState> result = requireNonNull(next);
         next = null;
-        loop.when(completedFuture(copy.state()).thenCompose(this::askAll), result::complete, result::completeExceptionally);
+        loop.when(
+                completedFuture(copy.state()).thenCompose(this::askAll),
+                result::complete,
+                result::completeExceptionally);
     }
 
     private CompletableFuture<ClusterState> askAll(ClusterState before) {
@@ -107,7 +110,8 @@ final class PeerVersions {
                 .thenApply(all -> {
                     ClusterState after = copy.state();
                     if (after.version() != before.version()
-                            && !(ServingNodes.standIn(after) && addressesIn(after).equals(nodes))) {
+                            && !(ServingNodes.standIn(after)
+                                    && addressesIn(after).equals(nodes))) {
                         throw Failure.retryable("the list of nodes has changed");
                     }
                     return after;
@@ -142,7 +146,10 @@ final class PeerVersions {
     }
 
     private CompletableFuture<Done> fetch(Address peer, long version) {
-        return network.call(peer, new RelayCommands(copy.state().version()), loop.timings().linkSilence())
+        return network.call(
+                        peer,
+                        new RelayCommands(copy.state().version()),
+                        loop.timings().linkSilence())
                 .handle((delta, error) -> error == null && copy.apply(delta))
                 .thenCompose(patched -> copy.state().version() >= version
                         ? Done.now()

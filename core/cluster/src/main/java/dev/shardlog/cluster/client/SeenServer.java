@@ -55,10 +55,7 @@ final class SeenServer {
     boolean isAskedIn(ClusterState state) {
         Member run = joined;
         Member listed = run == null ? null : state.members().get(run.name());
-        return run != null
-                && listed != null
-                && listed.incarnation() == run.incarnation()
-                && !state.hasLeft(run.name());
+        return run != null && listed != null && listed.incarnation() == run.incarnation() && !state.hasLeft(run.name());
     }
 
     private CompletableFuture<Seen> answer(String name, AskSeen asked) {

@@ -63,8 +63,9 @@ public final class Access {
     /** The state to search by. With any other, a search could miss a refresh or a change of names. */
     public CompletableFuture<ClusterState> confirmed() {
         return persist(metadata::confirmed).exceptionally(error -> {
-            throw Failure.retryable("a search needs the metadata, or every writer and indexer, to know that it misses no refresh: "
-                    + Failure.of(error).getMessage());
+            throw Failure.retryable(
+                    "a search needs the metadata, or every writer and indexer, to know that it misses no refresh: "
+                            + Failure.of(error).getMessage());
         });
     }
 

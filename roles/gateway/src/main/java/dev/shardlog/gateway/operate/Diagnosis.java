@@ -2,7 +2,6 @@ package dev.shardlog.gateway.operate;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.Status.NodeView;
@@ -13,6 +12,7 @@ import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.cluster.status.Losses;
@@ -145,7 +145,8 @@ final class Diagnosis {
         state.backends().keySet().forEach(backend -> room(backend).complaint().ifPresent(reasons::add));
         state.members().values().stream()
                 .filter(member -> ServingNodes.isAnnounced(member) && !state.hasLeft(member.name()))
-                .forEach(member -> reasons.add(member.name() + " is new, and joins once another writer or indexer answers it, or all are declared lost"));
+                .forEach(member -> reasons.add(member.name()
+                        + " is new, and joins once another writer or indexer answers it, or all are declared lost"));
         reasons.addAll(Losses.of(state));
         reasons.addAll(archiveTrouble());
         List<Integer> away = shardsWhere(this::hasFallenBack);
@@ -242,7 +243,8 @@ final class Diagnosis {
                         .map(state.members()::get)
                         .anyMatch(replica -> replica != null
                                 && replica.up()
-                                && (!survey.confirmed() || condition(replica.name()).ready()
+                                && (!survey.confirmed()
+                                        || condition(replica.name()).ready()
                                         || condition(replica.name()).figures().getOrDefault("serving", 0L) == 1));
     }
 

@@ -51,7 +51,9 @@ public sealed interface Figure {
         @Override
         public double value() {
             // A baseline in which something never finished must not make every value look small.
-            return divisor.value() == 0 || Double.isInfinite(divisor.value()) ? Double.NaN : dividend.value() / divisor.value();
+            return divisor.value() == 0 || Double.isInfinite(divisor.value())
+                    ? Double.NaN
+                    : dividend.value() / divisor.value();
         }
 
         @Override

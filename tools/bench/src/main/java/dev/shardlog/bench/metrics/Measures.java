@@ -1,9 +1,9 @@
 package dev.shardlog.bench.metrics;
 
-import dev.shardlog.bench.load.TimelineLoads;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.load.Queries;
+import dev.shardlog.bench.load.TimelineLoads;
 import dev.shardlog.bench.metrics.Figure.Ratio;
 import dev.shardlog.bench.metrics.Figure.Total;
 import dev.shardlog.bench.metrics.Figure.Worst;
@@ -78,7 +78,8 @@ public record Measures(
         Scenario.Baseline base = check.dividedBy();
         return base == null
                 ? figure
-                : new Figure.Relative(figure, of(base.metric(), new Scope(base.fromS(), base.toS(), Optional.empty(), Set.of())));
+                : new Figure.Relative(
+                        figure, of(base.metric(), new Scope(base.fromS(), base.toS(), Optional.empty(), Set.of())));
     }
 
     /** Every metric of the whole run, then the figures that help to read them, by name. */
@@ -174,9 +175,15 @@ public record Measures(
                 perSecond(queries.good(), stage.scenario().queries() != null, fromS, toS);
             case QUERY_BEST_GOODPUT_PER_S ->
                 new Total(worst(DoubleStream.iterate(fromS, atS -> atS + BEST_OVER_S <= toS, atS -> atS + 1)
-                        .map(atS -> perSecond(queries.good(), stage.scenario().queries() != null, atS, atS + BEST_OVER_S).value())));
+                        .map(atS -> perSecond(
+                                        queries.good(), stage.scenario().queries() != null, atS, atS + BEST_OVER_S)
+                                .value())));
             case RELOAD_WRITES_PER_S ->
-                perSecond(loads.reloaded(), stage.scenario().timeline().stream().anyMatch(Event.Reload.class::isInstance), fromS, toS);
+                perSecond(
+                        loads.reloaded(),
+                        stage.scenario().timeline().stream().anyMatch(Event.Reload.class::isInstance),
+                        fromS,
+                        toS);
             case REFRESH_MAX_MS -> quantile(1, Spread.of(List.of(loads.refreshes()), fromS, toS));
             case FLOOD_SERVED_PER_S -> perSecond(queries.flooded(), queries.hasFlood(), fromS, toS);
             case SNAPSHOT_BYTES_PER_BYTE -> gauges.snapshotBytesPerByte(fromS, toS);

@@ -1,9 +1,9 @@
 package dev.shardlog.bench.scenario;
 
-import dev.shardlog.protocol.Limits;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.protocol.Limits;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,18 +1,18 @@
 package dev.shardlog.bench.timeline;
 
-import dev.shardlog.bench.scenario.Metric;
-import dev.shardlog.cluster.Role;
-import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.Calls;
-import dev.shardlog.bench.scenario.Pick;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.DueWrites;
+import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.load.LoadClients;
 import dev.shardlog.bench.nodes.BenchNode;
 import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.scenario.Event;
+import dev.shardlog.bench.scenario.Metric;
+import dev.shardlog.bench.scenario.Pick;
 import dev.shardlog.bench.verdict.Promise;
 import dev.shardlog.client.api.ShardList;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.node.faults.Impairment;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
@@ -115,7 +115,8 @@ public final class Faults {
             if (Calls.attempt(stage.api().status())
                     .filter(status -> status.nodes().stream()
                             .filter(node -> indexers.contains(node.name()))
-                            .allMatch(node -> node.figures().containsKey("lag_millis") && node.waitingFor().isEmpty()))
+                            .allMatch(node -> node.figures().containsKey("lag_millis")
+                                    && node.waitingFor().isEmpty()))
                     .isPresent()) {
                 return stage.clock().nowS() - endS;
             }
@@ -138,7 +139,11 @@ public final class Faults {
             case Event.Partition partition -> {
                 List<BenchNode> named = picker.cutFrom(partition);
                 yield new Plan(
-                        "cut " + (partition.cutPick() instanceof Pick.All ? partition.cutFrom() : named.stream().map(BenchNode::name).toList()) + " (" + partition.direction() + ") from",
+                        "cut "
+                                + (partition.cutPick() instanceof Pick.All
+                                        ? partition.cutFrom()
+                                        : named.stream().map(BenchNode::name).toList())
+                                + " (" + partition.direction() + ") from",
                         node -> node.impair(fault.id(), sideOf(node, partition, victims, named)),
                         lift);
             }
@@ -157,7 +162,8 @@ public final class Faults {
     }
 
     /** The victims stay in touch with each other, unless they are all of a role that they are cut from. */
-    private static Impairment sideOf(BenchNode node, Event.Partition partition, List<BenchNode> victims, List<BenchNode> named) {
+    private static Impairment sideOf(
+            BenchNode node, Event.Partition partition, List<BenchNode> victims, List<BenchNode> named) {
         List<BenchNode> far = victims.containsAll(named)
                 ? named
                 : named.stream().filter(peer -> !victims.contains(peer)).toList();

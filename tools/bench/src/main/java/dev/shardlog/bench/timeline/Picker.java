@@ -75,7 +75,13 @@ final class Picker {
     private List<BenchNode> choose(Event.Fault fault, Pick pick, List<BenchNode> ofRole) throws InterruptedException {
         return switch (pick) {
             case Pick.Zone(int index) -> {
-                List<String> zone = nodes.all().stream().map(BenchNode::zone).distinct().sorted().skip(index).limit(1).toList();
+                List<String> zone = nodes.all().stream()
+                        .map(BenchNode::zone)
+                        .distinct()
+                        .sorted()
+                        .skip(index)
+                        .limit(1)
+                        .toList();
                 yield ofRole.stream().filter(node -> zone.contains(node.zone())).toList();
             }
             case Pick.All _ -> ofRole;

@@ -148,7 +148,15 @@ final class RandomFaults {
                         Role.OBJECT_STORE.label());
                 List<String> cutFrom = List.of(peers.get(random.nextInt(peers.size())));
                 yield new Event.Partition(
-                        id, atS, null, label, pick, forS, cutFrom, new Pick.All(), random.nextBoolean() ? "both" : "outbound");
+                        id,
+                        atS,
+                        null,
+                        label,
+                        pick,
+                        forS,
+                        cutFrom,
+                        new Pick.All(),
+                        random.nextBoolean() ? "both" : "outbound");
             }
             case 7 -> new Event.ClockSkew(id, atS, null, label, pick, forS, random.nextLong(-600_000, 600_000));
             case 8 ->

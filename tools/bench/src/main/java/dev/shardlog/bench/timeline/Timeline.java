@@ -1,8 +1,8 @@
 package dev.shardlog.bench.timeline;
 
+import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.load.TimelineLoads;
-import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.scenario.Event;
 import java.util.ArrayList;
 import java.util.List;
