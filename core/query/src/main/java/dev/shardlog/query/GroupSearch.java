@@ -13,6 +13,7 @@ import dev.shardlog.runtime.Done;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class GroupSearch {
     private final IndexerMessages.Asker asker;
     private final SearchMemory.Reservation memory;
     private final LongAccumulator lagMillis;
+    private final AtomicBoolean timedOut;
     private List<Part> parts = List.of();
 
     /** What {@link #parts} count as in the caller's memory. */
@@ -41,6 +43,7 @@ final class GroupSearch {
         this.asker = asker;
         this.memory = caller.memory();
         this.lagMillis = caller.lagMillis();
+        this.timedOut = caller.timedOut();
     }
 
     /** By scope, from the last answer. */
@@ -65,6 +68,7 @@ final class GroupSearch {
                 .thenApply(answer -> {
                     memory.add(answer.found().bytes() - bytes);
                     lagMillis.accumulate(answer.lagMillis());
+                    timedOut.compareAndSet(false, answer.found().timedOut());
                     bytes = answer.found().bytes();
                     parts = new ArrayList<>(answer.found().parts());
                     return Done.DONE;

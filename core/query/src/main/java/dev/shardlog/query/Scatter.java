@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +32,15 @@ final class Scatter {
      * @param memory counts each answer as it arrives
      * @param pin null to search the newest views
      * @param lagMillis keeps the highest that any answer has told
+     * @param timedOut whether any answer was cut short
      */
     record Caller(
             SearchParameters parameters,
             SearchMemory.Reservation memory,
             long requestBytes,
             PinClient.@Nullable Pin pin,
-            LongAccumulator lagMillis) {}
+            LongAccumulator lagMillis,
+            AtomicBoolean timedOut) {}
 
     private static final int MOST_TOKENS = 1024;
     private static final int MOST_CACHED_GROUPS = 64;

@@ -43,6 +43,7 @@ public final class Scrolling {
                         parameters.token(), pin.id().key(), new Page(pin).run(parameters.forReply())));
     }
 
+    /** It drops a {@code timeout}, since a page that was cut short would skip hits. */
     private static JsonNode checked(ObjectNode search) {
         Stream.of("search_after", "collapse", "pit")
                 .filter(search::has)
@@ -53,7 +54,7 @@ public final class Scrolling {
         if (Json.count(search, "from", 0) > 0 || Json.count(search, "size", 1) == 0) {
             throw Failure.invalid("a scroll takes no [from], and a [size] of at least 1");
         }
-        return search.put("track_total_hits", true);
+        return search.put("track_total_hits", true).without("timeout");
     }
 
     /** @param keepAlive null for as long as was last asked */

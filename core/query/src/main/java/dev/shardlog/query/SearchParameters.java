@@ -32,7 +32,7 @@ public record SearchParameters(Map<String, String> values, String token) {
     /** Those, and how old an answer may be. */
     static final List<String> FOR_REPLICAS = joined(FOR_INDEXES, "max_staleness");
 
-    /** Those after the first three tune how OpenSearch works, and change no answer. */
+    /** Those after the first four tune how OpenSearch works, and change no answer. */
     public static final List<String> FOR_ANY_SEARCH = joined(
             FOR_REPLICAS,
             "search_type",
@@ -124,6 +124,10 @@ public record SearchParameters(Map<String, String> values, String token) {
         Map<String, String> kept = new TreeMap<>(values);
         kept.keySet().retainAll(names);
         return new SearchParameters(kept, token);
+    }
+
+    boolean allowsPartialResults() {
+        return !"false".equals(values.get("allow_partial_search_results"));
     }
 
     boolean totalAsNumber() {

@@ -48,11 +48,7 @@ record SearchRequest(
             Json.allow("search", json, KEYS);
             Unsupported.unlessDefault(json, "profile", "false");
             Unsupported.unlessDefault(json, "terminate_after", "0");
-            if (json.has("timeout")
-                    && !Json.scalar("timeout", json.get("timeout")).equals("-1")) {
-                // It allows a partial answer, and none is ever given.
-                TimeSpan.millis("timeout", json.get("timeout").asString());
-            }
+
             return parse(mappings, json, Paging.parse(mappings, json), nowMillis, memory);
         });
     }
@@ -85,12 +81,23 @@ record SearchRequest(
                 Json.write(queries),
                 columns,
                 nowMillis,
-                readers.stream().anyMatch(QueryParser::hasLeftUnread));
+                readers.stream().anyMatch(QueryParser::hasLeftUnread),
+                timeoutOf(json));
         return new SearchRequest(
                 new Search(scopes, page, FetchOptions.parse(json, page), aggregations, plan),
                 mappings.stream().map(Mapping::name).toList(),
-                json.has("suggest") ? new Suggestions(mappings, json.get("suggest")) : null,
+                json.has("suggest")
+                        ? new Suggestions(
+                                mappings,
+                                json.get("suggest"),
+                                FetchOptions.parse(json, page).source())
+                        : null,
                 (reply, best) -> {});
+    }
+
+    private static long timeoutOf(JsonNode json) {
+        String text = json.has("timeout") ? Json.scalar("timeout", json.get("timeout")) : "-1";
+        return text.equals("-1") ? SearchPlan.NO_TIMEOUT : TimeSpan.millis("timeout", text);
     }
 
     private static List<Search.Scope> scopes(

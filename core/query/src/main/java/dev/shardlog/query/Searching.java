@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -146,6 +147,7 @@ public final class Searching {
             Search search = result.request().search();
             return word(result, result.parts(), startNs)
                     .thenCompose(first -> !first.improvable()
+                                    || result.caller().timedOut().get()
                             ? completedFuture(first)
                             : scatter.search(
                                             result.state(),
@@ -193,7 +195,11 @@ public final class Searching {
 
     private CompletableFuture<SearchReply> word(Result result, List<IndexerMessages.Part> parts, long startNs) {
         long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
-        ObjectNode json = withShards(Json.object().put("took", took).put("timed_out", false), result);
+        boolean timedOut = result.caller().timedOut().get();
+        if (timedOut && !result.caller().parameters().allowsPartialResults()) {
+            throw Failure.retryable("the search has passed its [timeout], and [allow_partial_search_results] is false");
+        }
+        ObjectNode json = withShards(Json.object().put("took", took).put("timed_out", timedOut), result);
         Suggestions suggestions = result.request().suggestions();
         CompletableFuture<ObjectNode> frame = suggestions == null
                 ? completedFuture(json)
@@ -301,7 +307,12 @@ public final class Searching {
                     })
                     .thenCompose(request -> {
                         Scatter.Caller caller = new Scatter.Caller(
-                                parameters, own, own.bytes(), pin, new LongAccumulator(Math::max, 0));
+                                parameters,
+                                own,
+                                own.bytes(),
+                                pin,
+                                new LongAccumulator(Math::max, 0),
+                                new AtomicBoolean());
                         Search search = request.search();
                         return scatter.search(state, search, caller)
                                 .exceptionallyCompose(error -> {

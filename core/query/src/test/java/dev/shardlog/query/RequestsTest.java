@@ -78,7 +78,7 @@ class RequestsTest {
             {"settings": {"sort.field": "a", "blocks.write": true}}                 | value; the setting [blocks.write]
             {"mappings": {"dynamic": "always"}}                                     | [dynamic]
             {"mappings": {"properties": {"a": {"type": "geo_point"}}}}              | [geo_point]
-            {"mappings": {"properties": {"a": {"type": "text", "store": true}}}}    | [store]
+            {"mappings": {"properties": {"a": {"type": "text", "fielddata": true}}}} | [fielddata]
             {"mappings": {"properties": {"a": {"type": "long"}, "a.b": {}}}}        | [a] is defined in two ways
             {"mappings": {"properties": {"_id": {"type": "keyword"}}}}              | metadata field
             """)

@@ -115,6 +115,16 @@ class ScrollTest {
     }
 
     @Test
+    void aTimeoutCutsASearchShortAndSaysSoButNeverAScroll() {
+        JsonNode cut = rig.search("shop", "{\"timeout\":\"0ms\"}");
+        assertThat(cut.get("timed_out").booleanValue()).isTrue();
+        assertThat(cut.at("/hits/hits")).isEmpty();
+        assertThat(rig.search("shop", "{\"timeout\":\"1h\"}").get("timed_out").booleanValue())
+                .isFalse();
+        assertThat(next(start("{'timeout':'0ms'}"), "").at("/hits/hits")).hasSize(10);
+    }
+
+    @Test
     void slicesShareTheHitsAmongThem() {
         List<String> hits = new ArrayList<>();
         for (int slice = 0; slice < 3; slice++) {

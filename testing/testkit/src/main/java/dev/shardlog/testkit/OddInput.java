@@ -143,6 +143,14 @@ public final class OddInput {
         return switch (random.nextInt(4 + 4 * depth)) {
             case 0 -> object(() -> value(depth + 1));
             case 1 -> several(() -> value(depth + 1), "[", "]");
+            case 3 ->
+                random.nextInt(3) > 0
+                        ? scalar()
+                        : "{\"input\":" + value(depth + 1)
+                                + oneOf(List.of(
+                                        "}",
+                                        ",\"weight\":" + number() + "}",
+                                        ",\"contexts\":{\"k\":" + scalar() + "}}"));
             case 2 -> {
                 int levels = random.nextInt(10) == 0 ? random.nextInt(16, 20) : 0;
                 yield "[".repeat(levels) + scalar() + "]".repeat(levels);
@@ -187,6 +195,12 @@ public final class OddInput {
                 "{'boosting':{'positive':{'match_all':{}},'negative':{'exists':{'field':F}},'negative_boost':V}}"));
         String rest = oneOf(List.of(
                 "'size':3",
+                "'fields':[F,'*'],'timeout':'0ms'",
+                "'fields':[{'field':F,'format':V}],'stored_fields':'*'",
+                "'suggest':{'x':{'prefix':V,'completion':{'field':'a','skip_duplicates':true}}}",
+                "'suggest':{'x':{'prefix':V,'completion':{'field':'t.hint','fuzzy':{'fuzziness':2,'prefix_length':0}}}}",
+                "'suggest':{'x':{'prefix':'oak','completion':{'field':'c','fuzzy':{'unicode_aware':true},'contexts':{'k':[V]}}}}",
+                "'aggs':{'x':{'date_range':{'field':F,'ranges':[{'to':V}]}}}",
                 "'sort':'_doc','search_after':[V]",
                 "'collapse':{'field':F,'inner_hits':{'name':V}}",
                 "'docvalue_fields':[F],'stored_fields':V",

@@ -3,22 +3,10 @@ package dev.shardlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shardlog.node.config.ClusterOptions;
-import dev.shardlog.node.local.ClusterFile;
-import dev.shardlog.node.local.LocalCluster;
-import dev.shardlog.testkit.Ports;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -47,105 +35,23 @@ import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBui
 @Tag("outside")
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StockClientsTest {
-    private static final int PORT = Ports.block();
-
     private static final int BATCH = 200;
-    private static final int ROUNDS_PER_BACKEND = 3;
 
     public record Product(String title, String brand, int stock) {}
-
-    private record Running(Future<?> outcome, Semaphore rounds) {}
-
-    private interface Client {
-        void run(Semaphore rounds) throws Exception;
-    }
 
     @TempDir
     Path dir;
 
-    private final CountDownLatch switched = new CountDownLatch(1);
-
     @Test
     void threeClientsLoadAndSearchThroughASwitchThereAndBack() throws Exception {
-        LocalCluster cluster = LocalCluster.create(
-                dir,
-                ClusterOptions.DEFAULT.with(Map.of("port", PORT, "shards", 8)),
-                LocalCluster.Lifetime.THIS_PROCESS);
-        try (ExecutorService threads = Executors.newCachedThreadPool()) {
-            cluster.up();
-            ClusterFile manifest = cluster.manifest();
-            List<Running> clients = List.of(
-                    start(threads, rounds -> java(manifest.urls().get(0), manifest.token(), rounds)),
-                    start(
-                            threads,
-                            rounds -> script(
-                                    "python3", "catalog.py", manifest.urls().get(1), manifest.token(), rounds)),
-                    start(
-                            threads,
-                            rounds ->
-                                    script("node", "catalog.js", manifest.urls().getLast(), manifest.token(), rounds)));
-            try {
-                awaitRounds(clients);
-                for (String backend : List.of("objects", "brokers")) {
-                    assertThat(Shardlog.commandLine().execute("switch", "--to", backend, "--dir", dir.toString()))
-                            .isZero();
-                    awaitRounds(clients);
-                }
-            } finally {
-                switched.countDown();
-            }
-            for (Running client : clients) {
-                client.outcome().get();
-            }
-        } finally {
-            cluster.down();
-        }
+        ClientsUnderSwitch clients = new ClientsUnderSwitch(dir);
+        clients.run(
+                (url, token, rounds) -> java(url, token, rounds, clients),
+                clients.script("python3", "catalog.py"),
+                clients.script("node", "catalog.js"));
     }
 
-    private static Running start(ExecutorService threads, Client client) {
-        Semaphore rounds = new Semaphore(0);
-        return new Running(
-                threads.submit(() -> {
-                    client.run(rounds);
-                    return rounds;
-                }),
-                rounds);
-    }
-
-    private static void awaitRounds(List<Running> clients) throws InterruptedException, ExecutionException {
-        clients.forEach(client -> client.rounds().drainPermits());
-        for (Running client : clients) {
-            while (!client.rounds().tryAcquire(ROUNDS_PER_BACKEND, 100, TimeUnit.MILLISECONDS)) {
-                if (client.outcome().isDone()) {
-                    client.outcome().get();
-                }
-            }
-        }
-    }
-
-    private void script(String program, String script, URI url, String token, Semaphore rounds)
-            throws IOException, InterruptedException {
-        Path errors = dir.resolve(script + ".errors");
-        ProcessBuilder builder = new ProcessBuilder(program, "src/test/clients/" + script, url.toString())
-                .redirectError(errors.toFile());
-        builder.environment().put("SHARDLOG_TOKEN", token);
-        Process process = builder.start();
-        try (BufferedReader lines = process.inputReader()) {
-            while (lines.readLine() != null) {
-                rounds.release();
-                if (switched.getCount() == 0) {
-                    process.getOutputStream().close();
-                }
-            }
-            assertThat(process.waitFor())
-                    .as("%s: %s", script, Files.readString(errors))
-                    .isZero();
-        } finally {
-            process.destroyForcibly();
-        }
-    }
-
-    private void java(URI url, String token, Semaphore rounds) throws IOException {
+    private static void java(URI url, String token, Semaphore rounds, ClientsUnderSwitch clients) throws IOException {
         try (OpenSearchTransport transport = ApacheHttpClient5TransportBuilder.builder(HttpHost.create(url))
                 .setDefaultHeaders(new Header[] {new BasicHeader("Authorization", "Bearer " + token)})
                 .build()) {
@@ -155,7 +61,7 @@ class StockClientsTest {
                     .create(index -> index.index("java")
                             .mappings(mapping ->
                                     mapping.properties("brand", field -> field.keyword(keyword -> keyword))));
-            for (long loaded = BATCH; switched.getCount() > 0; loaded += BATCH) {
+            for (long loaded = BATCH; !clients.haveSwitched(); loaded += BATCH) {
                 loadAndSearch(client, loaded);
                 rounds.release();
             }

@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ public final class Analyses {
     private final JsonNode settings;
     private final Map<String, Analysis> analyzers = new TreeMap<>();
     private final Map<String, Analysis> normalizers = new TreeMap<>();
+    private final Map<List<Object>, Analysis> shingled = new ConcurrentHashMap<>();
     private long recipeChars;
 
     /** @param settings what lies under {@code index.analysis} */
@@ -79,6 +81,11 @@ public final class Analyses {
         return found;
     }
 
+    /** It is kept, since a recipe may be long. */
+    Analysis shingled(Analysis plain, Shingles shingles, boolean indexing) {
+        return shingled.computeIfAbsent(List.of(plain, shingles, indexing), first -> shingles.over(plain, indexing));
+    }
+
     public Analysis normalizer(String name) {
         Analysis found = normalizers.get(name);
         if (found == null && !name.equals("lowercase")) {
@@ -111,6 +118,9 @@ public final class Analyses {
 
     /** Reads the definition of an analyser, whose parts may be names. */
     public Analysis define(JsonNode json) {
+        if (json.path("type").asString("").startsWith("_")) {
+            throw Failure.invalid("no analyser's [type] starts with an underscore");
+        }
         if (json.has("type") && !Json.scalar("type", json.get("type")).equals("custom")) {
             return new Analysis(json.toString(), 1);
         }

@@ -44,6 +44,9 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
     public static Declaration ofSettings(Mapping known, JsonNode request) {
         IndexDefinition after =
                 configured(known, request.size() == 1 && request.has("settings") ? request.get("settings") : request);
+        if (after.ignoresMalformed() != known.definition().ignoresMalformed()) {
+            throw Failure.invalid("[mapping.ignore_malformed] cannot be changed; load a new index and swap an alias");
+        }
         Mapping changed = new Mapping(known.index(), known.version(), known.fields(), after);
         known.fields().forEach((path, field) -> {
             if (!indexingOf(known, field).equals(indexingOf(changed, field))) {
@@ -86,6 +89,11 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
         if (known.fields().size() + added.size() > Mapping.MAX_FIELDS) {
             throw Failure.invalid("the index would have more than " + Mapping.MAX_FIELDS + " fields");
         }
+        // A null makes no field, so documents may already have some where such a field would come.
+        if (Stream.concat(late ? added.values().stream() : Stream.empty(), asked.definition.templateFields())
+                .anyMatch(field -> field.options().values().nullValue() != null)) {
+            throw Failure.invalid("[null_value] is supported only in the [properties] that an index is created with");
+        }
         boolean ignoresMore = before.late() != asked.definition.root().late()
                 || added.values().stream().anyMatch(field -> field.options().late());
         if (ignoresMore && !known.mayIgnoreMore()) {
@@ -117,6 +125,11 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
         IndexDefinition before = known.definition();
         ObjectNode options =
                 Json.object().setAll(before.options()).setAll((ObjectNode) json).retain(IndexDefinition.OPTIONS);
+        if (options.get("_source") instanceof ObjectNode source) {
+            ObjectNode patterns =
+                    source.deepCopy().without("enabled").removeIf(list -> list.isArray() && list.isEmpty());
+            options.set("_source", patterns).remove(patterns.isEmpty() ? List.of("_source") : List.of());
+        }
         Optional.ofNullable(FieldJson.dynamicOf(options))
                 .ifPresent(dynamic -> options.put("dynamic", Json.label(dynamic)));
         IndexDefinition after = new IndexDefinition(
@@ -125,14 +138,20 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
                 before.root().isClosed()
                         ? before.root().late()
                         : late && FieldJson.dynamicOf(options) == FieldOptions.Dynamic.FALSE,
-                before.copies() || json.findValue("copy_to") != null,
-                before.nests()
-                        || json.findValues("type").stream()
-                                .anyMatch(type -> type.asString("").equals(FieldJson.NESTED)));
+                before.copies()
+                        || json.findValue("copy_to") != null
+                        || hasType(json, Shingles.TYPE)
+                        || hasType(json, FieldType.COMPLETION.label()),
+                before.nests() || hasType(json, FieldJson.NESTED));
         // What cannot be read back, such as a [_meta] that is too deep, must not be stored.
         var _ = IndexDefinition.decode(after.encode());
         Stream.concat(fields.values().stream(), after.templateFields()).forEach(field -> indexingOf(known, field));
         return new Declaration(after, fields);
+    }
+
+    private static boolean hasType(JsonNode mappings, String type) {
+        return mappings.findValues("type").stream()
+                .anyMatch(each -> each.asString("").equals(type));
     }
 
     /** Fails if the field is there in another form, or has no place. */
@@ -173,7 +192,7 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
     /** What makes the terms of a field and its multi-fields. Fails if any of them names an analyser that the index lacks. */
     private static List<Analysis> indexingOf(Mapping mapping, Field field) {
         List<Analysis> all = new ArrayList<>();
-        if (field.type() == FieldType.TEXT) {
+        if (field.type() == FieldType.TEXT || field.type() == FieldType.COMPLETION) {
             var _ = mapping.searchAnalysisOf(field);
             all.add(mapping.analysisOf(field));
         }

@@ -26,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
 record DynamicTemplate(Map<String, String> conditions, Map<String, Map<String, Field>> byKind) {
     private static final int MOST = 256;
     private static final String STAND_IN = "template";
+    private static final String NAME = "{name}";
     private static final List<String> CONDITIONS = List.of("match", "unmatch", "path_match", "path_unmatch");
     private static final List<String> KINDS = List.of("string", "long", "double", "boolean", "date", "object");
 
@@ -63,8 +64,9 @@ record DynamicTemplate(Map<String, String> conditions, Map<String, Map<String, F
         if (!asked.equals("*") && !KINDS.contains(asked)) {
             throw Failure.invalid("[match_mapping_type] [" + asked + "] is not supported; use one of " + KINDS);
         }
-        if (mapping.contains("{name}")) {
-            throw Failure.invalid("[{name}] is not supported in a dynamic template");
+        if (mapping.replace('"' + NAME + "\":", "").contains(NAME)
+                || json.get("mapping").findValues("properties").stream().anyMatch(members -> members.has(NAME))) {
+            throw Failure.invalid("[{name}] is supported in a dynamic template only as the name of a multi-field");
         }
         Map<String, Map<String, Field>> byKind = new TreeMap<>();
         Failure misfit = null;
@@ -104,10 +106,16 @@ record DynamicTemplate(Map<String, String> conditions, Map<String, Map<String, F
                 .allMatch(condition ->
                         Names.matches(condition.getValue(), condition.getKey().startsWith("path_") ? path : name)
                                 != condition.getKey().endsWith("unmatch"));
-        return fits
+        Map<String, Field> fields = fits
                 ? byKind.get(
                         guess.type() == FieldType.TEXT ? "string" : guess.type().label())
                 : null;
+        if (fields == null) {
+            return null;
+        }
+        Map<String, Field> named = new LinkedHashMap<>(fields);
+        named.replaceAll((rest, field) -> field.withMultiFieldRenamed(NAME, name));
+        return named;
     }
 
     Stream<Field> fields() {

@@ -84,6 +84,16 @@ public record Field(
                 options.equals(FieldOptions.NONE) ? null : options);
     }
 
+    /** A multi-field that has the new name already stays. */
+    Field withMultiFieldRenamed(String from, String to) {
+        if (!fields.containsKey(from)) {
+            return this;
+        }
+        NavigableMap<String, Field> others = new TreeMap<>(fields);
+        others.putIfAbsent(to, others.remove(from));
+        return new Field(type, indexed, docValues, ignoreAbove, analyzer, others, dynamicNumber, rare);
+    }
+
     /** Without what changes no answer, and without the analyser, which may go by several names. */
     private Field essence() {
         NavigableMap<String, Field> others = new TreeMap<>(fields);
@@ -141,7 +151,7 @@ public record Field(
 
     /** A field with its type's defaults. */
     public static Field of(FieldType type) {
-        boolean column = type != FieldType.TEXT && type != FieldType.OBJECT;
+        boolean column = type != FieldType.TEXT && type != FieldType.OBJECT && type != FieldType.COMPLETION;
         return new Field(type, true, column, NO_LIMIT, null, Collections.emptyNavigableMap());
     }
 }

@@ -7,12 +7,14 @@ import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
+import dev.shardlog.documents.values.Values;
 import dev.shardlog.runtime.Failure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +26,11 @@ final class FieldJson {
     static final String NESTED = "nested";
 
     private static final String SCALED = "scaled_float";
+    private static final Map<String, String> STORED_AS =
+            Map.of(SCALED, "double", Shingles.TYPE, "text", NESTED, "object");
     private static final int MAX_MULTI_FIELDS = 8;
     private static final int MAX_COPIES = 8;
+    private static final int MAX_NULL_CHARS = 64;
     private static final int MAX_SHOWN_CHARS = 1024;
 
     /** These tune OpenSearch's speed, or are notes. */
@@ -36,9 +41,7 @@ final class FieldJson {
     static Field parse(String path, JsonNode json) {
         String label = requireNonNullElse(text(json, "type"), "object");
         FieldType type = Arrays.stream(FieldType.values())
-                .filter(candidate -> candidate
-                        .label()
-                        .equals(label.equals(SCALED) ? "double" : label.equals(NESTED) ? "object" : label))
+                .filter(candidate -> candidate.label().equals(STORED_AS.getOrDefault(label, label)))
                 .findFirst()
                 .orElse(null);
         if (type == null) {
@@ -46,31 +49,67 @@ final class FieldJson {
             return Field.of(FieldType.OBJECT);
         }
         checkNames(path, label, json);
-        return new Field(
+        FieldOptions options = options(path, label, json);
+        String analyzer = type == FieldType.COMPLETION
+                ? requireNonNullElse(text(json, "analyzer"), Completion.ANALYZER)
+                : text(json, "analyzer");
+        NavigableMap<String, Field> others = multiFields(path, json);
+        Optional.ofNullable(options.values().shingles())
+                .ifPresent(own -> own.others()
+                        .forEach((name, shingles) -> others.put(
+                                name,
+                                new Field(
+                                                type,
+                                                Json.flag(json, "index", true),
+                                                false,
+                                                Field.NO_LIMIT,
+                                                analyzer,
+                                                new TreeMap<>())
+                                        .with(options.forShingles(shingles)))));
+        Field field = new Field(
                         type,
                         Json.flag(json, "index", true),
                         Json.flag(json, "doc_values", Field.of(type).docValues()),
                         Json.count(json, "ignore_above", Field.NO_LIMIT),
-                        text(json, "analyzer"),
-                        multiFields(path, json))
-                .with(options(path, label, json));
+                        analyzer,
+                        others)
+                .with(options);
+        checkNullValue(path, field);
+        return field;
+    }
+
+    private static void checkNullValue(String path, Field field) {
+        String value = field.options().values().nullValue();
+        if (value != null && field.type().isNumeric()) {
+            var _ = field.numberOf(path, value);
+        } else if (value != null && field.type() == FieldType.BOOLEAN) {
+            var _ = Values.truth(path, value);
+        } else if (value != null && value.length() > MAX_NULL_CHARS) {
+            throw Failure.invalid("the [null_value] of [" + path + "] may have " + MAX_NULL_CHARS + " characters");
+        }
     }
 
     /** A name with a value is an option that is taken only as the default that clients spell out. */
     private static void checkNames(String path, String type, JsonNode json) {
-        String leaf = "type index fields copy_to meta store=false boost=1.0 ";
-        String number = leaf + "doc_values ignore_malformed=false ";
+        String leaf = "type index fields copy_to meta store boost=1.0 ";
+        String number = leaf + "doc_values ignore_malformed null_value ";
         String names = switch (type) {
             case "object" -> "type properties dynamic enabled";
             case NESTED -> "type properties dynamic enabled include_in_parent include_in_root";
+
+            case "completion" ->
+                "type meta analyzer search_analyzer preserve_separators preserve_position_increments max_input_length contexts";
+            case Shingles.TYPE ->
+                leaf
+                        + "analyzer search_analyzer norms term_vector max_shingle_size similarity=BM25 doc_values=false index_options=positions";
             case "text" ->
                 leaf
                         + "analyzer search_analyzer norms term_vector eager_global_ordinals similarity=BM25 doc_values=false"
-                        + " fielddata=false index_options=positions index_phrases=false position_increment_gap=100";
+                        + " fielddata=false index_options=positions index_options=offsets index_phrases=false position_increment_gap=100";
             case "keyword" ->
-                leaf + "doc_values ignore_above normalizer eager_global_ordinals similarity=BM25 norms=false"
+                leaf + "doc_values null_value ignore_above normalizer eager_global_ordinals similarity=BM25 norms=false"
                         + " index_options=docs split_queries_on_whitespace=false";
-            case "boolean" -> leaf + "doc_values";
+            case "boolean" -> leaf + "doc_values null_value";
             case "date" -> number + "format";
             case SCALED -> number + "coerce=true scaling_factor";
             default -> number + "coerce=true";
@@ -95,9 +134,10 @@ final class FieldJson {
                 if (other.getKey().contains(".")
                         || field.type() == FieldType.OBJECT
                         || !field.fields().isEmpty()
-                        || other.getValue().has("copy_to")) {
-                    throw Failure.invalid(
-                            "multi-field [" + otherPath + "] needs a plain name and a plain type, and no [copy_to]");
+                        || other.getValue().has("copy_to")
+                        || other.getValue().hasNonNull("null_value")) {
+                    throw Failure.invalid("multi-field [" + otherPath
+                            + "] needs a plain name and a plain type, and no [copy_to] or [null_value]");
                 }
                 others.put(other.getKey(), field);
             }
@@ -119,6 +159,7 @@ final class FieldJson {
         if (type.equals(SCALED) && (scale < 1e-18 || scale > 1e18)) {
             throw Failure.invalid("field [" + path + "] needs a [scaling_factor] from 1e-18 to 1e18");
         }
+        ValueOptions values = ValueOptions.parse(type, json);
         return new FieldOptions(
                 text(json, "search_analyzer"),
                 text(json, "normalizer"),
@@ -127,14 +168,15 @@ final class FieldJson {
                 json.hasNonNull("format") ? DateFormat.parse(json).format() : null,
                 dynamicOf(json),
                 !Json.flag(json, "enabled", true),
-                type.equals("text") && !Json.flag(json, "norms", true),
+                (type.equals("text") || type.equals(Shingles.TYPE)) && !Json.flag(json, "norms", true),
                 false,
                 false,
                 shown.isEmpty() ? null : shown.toString(),
                 type.equals(NESTED)
                         ? new FieldOptions.Nesting(
                                 Json.flag(json, "include_in_parent", false), Json.flag(json, "include_in_root", false))
-                        : null);
+                        : null,
+                values.equals(ValueOptions.NONE) ? null : values);
     }
 
     static FieldOptions.@Nullable Dynamic dynamicOf(JsonNode object) {
@@ -192,8 +234,12 @@ final class FieldJson {
             json.setAll((ObjectNode) Json.read(options.shown().getBytes(UTF_8)));
         }
         options.copyTo().forEach(target -> json.withArrayProperty("copy_to").add(target));
-        field.fields()
-                .forEach((name, other) -> json.withObjectProperty("fields").set(name, render(other, analyses)));
+        options.values().render(field.type(), json);
+        field.fields().forEach((name, other) -> {
+            if (other.options().values().shingles() == null) {
+                json.withObjectProperty("fields").set(name, render(other, analyses));
+            }
+        });
         return json;
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param disabled whether an object is only kept in the source
  * @param withoutNorms whether a text's length is left out of its scores
  * @param copied whether other fields are copied to it
- * @param late whether it ignores values, and came after its index, so that a replica may judge a write without knowing of it
+ * @param late whether it ignores values or is a completion, and came after its index, so that a replica may judge a write without knowing of it
  * @param shown JSON of the options that change nothing here
  * @param nesting null unless it is an object of type {@code nested}
  */
@@ -30,7 +30,8 @@ public record FieldOptions(
         boolean copied,
         boolean late,
         @Nullable String shown,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Nesting nesting) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Nesting nesting,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ValueOptions reading) {
     public static final FieldOptions NONE = ofObject(null, false);
 
     /** Their names are stored. */
@@ -44,12 +45,34 @@ public record FieldOptions(
     public record Nesting(boolean inParent, boolean inRoot) {}
 
     static FieldOptions ofObject(@Nullable Dynamic dynamic, boolean late) {
-        return new FieldOptions(null, null, List.of(), 0, null, dynamic, false, false, false, late, null, null);
+        return new FieldOptions(null, null, List.of(), 0, null, dynamic, false, false, false, late, null, null, null);
     }
 
     /** Whether an object's undeclared members stay in the source alone. */
     public boolean ignores() {
         return disabled || dynamic == Dynamic.FALSE;
+    }
+
+    public ValueOptions values() {
+        return reading == null ? ValueOptions.NONE : reading;
+    }
+
+    /** For a multi-field that a {@code search_as_you_type} with these options gets. */
+    FieldOptions forShingles(Shingles shingles) {
+        return new FieldOptions(
+                searchAnalyzer,
+                null,
+                List.of(),
+                0,
+                null,
+                null,
+                false,
+                withoutNorms || shingles.role() == Shingles.Role.PREFIXES,
+                false,
+                false,
+                null,
+                null,
+                new ValueOptions(null, null, shingles, null, false));
     }
 
     /** Whether an object never gets another field. */
@@ -62,7 +85,7 @@ public record FieldOptions(
     }
 
     FieldOptions asLate() {
-        return with(copied, ignores(), shown);
+        return with(copied, ignores() || values().completion() != null, shown);
     }
 
     /** Only what a second declaration has to repeat. */
@@ -83,6 +106,7 @@ public record FieldOptions(
                 isCopied,
                 isLate,
                 inert,
-                nesting);
+                nesting,
+                reading);
     }
 }

@@ -16,7 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class IndexDefinition {
     /** The options at the top of a mapping that are kept. */
     static final List<String> OPTIONS =
-            List.of("dynamic", "dynamic_templates", "date_detection", "numeric_detection", "_meta");
+            List.of("dynamic", "dynamic_templates", "date_detection", "numeric_detection", "_meta", "_source");
 
     public static final IndexDefinition NONE = new IndexDefinition(Json.object(), Json.object(), false, false, false);
 
@@ -32,10 +32,11 @@ public final class IndexDefinition {
     private final List<DynamicTemplate> templates;
     private final boolean detectsDates;
     private final boolean multiplies;
+    private final boolean ignoresMalformed;
 
     /**
      * @param late see {@link FieldOptions#late}
-     * @param copies whether any field or template has {@code copy_to}
+     * @param copies whether any field or template has {@code copy_to}, or a type that indexes a value several times
      * @param nests whether any is {@code nested}
      */
     IndexDefinition(ObjectNode settings, ObjectNode options, boolean late, boolean copies, boolean nests) {
@@ -57,6 +58,7 @@ public final class IndexDefinition {
         JsonNode analysis = IndexSettings.nested(settings).at("/index/analysis");
         this.analyses = new Analyses(analysis.isMissingNode() ? Json.object() : analysis);
         this.templates = DynamicTemplate.parseAll(options.path("dynamic_templates"));
+        this.ignoresMalformed = Json.flag(settings, "index.mapping.ignore_malformed", false);
         this.detectsDates = Json.flag(options, "date_detection", true);
         this.multiplies = copies || analyses.defined().stream().anyMatch(each -> each.growth() > 1);
     }
@@ -99,6 +101,10 @@ public final class IndexDefinition {
 
     FieldOptions root() {
         return root;
+    }
+
+    boolean ignoresMalformed() {
+        return ignoresMalformed;
     }
 
     boolean copies() {

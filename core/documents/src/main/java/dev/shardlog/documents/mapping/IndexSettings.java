@@ -19,17 +19,17 @@ public final class IndexSettings {
     private static final int MOST_KEY_PARTS = 8;
     private static final int MOST_KEYS = 4096;
 
-    /** These tune how OpenSearch stores and protects an index, and change no answer. */
+    /** Apart from {@code analysis} and {@code ignore_malformed}, these tune how OpenSearch stores and protects an index, and change no answer. */
     private static final Pattern KEPT = Pattern.compile("""
             analysis\\..+ | number_of_(shards|replicas|routing_shards) | auto_expand_replicas | refresh_interval | codec | priority
-            | max_[a-z_]+ | mapping\\.[a-z_]+\\.limit | highlight\\.max_analyzed_offset | analyze\\.max_token_count | replication\\.type
+            | max_[a-z_]+ | mapping\\.([a-z_]+\\.limit|ignore_malformed) | highlight\\.max_analyzed_offset | analyze\\.max_token_count | replication\\.type
             | (translog|merge|store|unassigned|soft_deletes|routing\\.(allocation|rebalance)|(search|indexing)\\.slowlog|search\\.idle)\\..+
             | requests\\.cache\\.enable | queries\\.cache\\.enabled | write\\.wait_for_active_shards | load_fixed_bitset_filters_eagerly
             """, Pattern.COMMENTS);
 
     /** These would change answers, so each is taken only with the value that does not. */
     private static final Pattern USUAL = Pattern.compile("""
-            (blocks\\.[a-z_]+|hidden|knn|mapping\\.ignore_malformed)=false | mapping\\.coerce=true | (default|final)_pipeline=_none
+            (blocks\\.[a-z_]+|hidden|knn)=false | mapping\\.coerce=true | (default|final)_pipeline=_none
             | gc_deletes=(60s|1m) | query\\.default_field=\\* | similarity\\.default\\.(type=BM25|k1=1\\.2|b=0\\.75)
             """, Pattern.COMMENTS);
 

@@ -40,6 +40,15 @@ public record Mapping(String index, long version, Map<String, Field> fields, Ind
 
     /** How a text field is cut into words when it is indexed. */
     public Analysis analysisOf(Field field) {
+        return shingled(field, plainAnalysisOf(field), true);
+    }
+
+    private Analysis shingled(Field field, Analysis plain, boolean indexing) {
+        Shingles shingles = field.options().values().shingles();
+        return shingles == null ? plain : analyses().shingled(plain, shingles, indexing);
+    }
+
+    private Analysis plainAnalysisOf(Field field) {
         return field.analyzer() == null && !analyses().defines(Analyses.DEFAULT)
                 ? Analysis.STANDARD
                 : analyses().named(requireNonNullElse(field.analyzer(), Analyses.DEFAULT));
@@ -48,9 +57,12 @@ public record Mapping(String index, long version, Map<String, Field> fields, Ind
     /** How what is sought in a text field is cut into words. */
     public Analysis searchAnalysisOf(Field field) {
         String name = field.options().searchAnalyzer();
-        return name == null && !analyses().defines(Analyses.DEFAULT_SEARCH)
-                ? analysisOf(field)
-                : analyses().named(requireNonNullElse(name, Analyses.DEFAULT_SEARCH));
+        boolean same = name == null
+                && (field.type() == FieldType.COMPLETION || !analyses().defines(Analyses.DEFAULT_SEARCH));
+        return shingled(
+                field,
+                same ? plainAnalysisOf(field) : analyses().named(requireNonNullElse(name, Analyses.DEFAULT_SEARCH)),
+                false);
     }
 
     /** The same, unless the options of a query name an {@code analyzer}. */
@@ -58,6 +70,11 @@ public record Mapping(String index, long version, Map<String, Field> fields, Ind
         return options.has("analyzer")
                 ? analyses().named(Json.scalar("analyzer", options.get("analyzer")))
                 : searchAnalysisOf(field);
+    }
+
+    /** Whether a number or a date that does not fit this field is left out, where its document would be rejected. */
+    public boolean ignoresMalformed(Field field) {
+        return requireNonNullElse(field.options().values().ignoresMalformed(), definition.ignoresMalformed());
     }
 
     public @Nullable Analysis normalizerOf(Field field) {
@@ -97,6 +114,11 @@ public record Mapping(String index, long version, Map<String, Field> fields, Ind
                                 .noneMatch(field -> field.options().late())
                 ? shaped
                 : guesses;
+    }
+
+    /** The {@code includes} and {@code excludes} of its {@code _source}, or a missing node. The whole source is kept all the same. */
+    public JsonNode shownSource() {
+        return definition.options().path("_source");
     }
 
     /** The index's name as users know it. */

@@ -8,6 +8,7 @@ import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.Failure;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -18,6 +19,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** Mappings as OpenSearch's API spells them. */
 public final class MappingJson {
     private static final String DYNAMIC_NUMBERS = "dynamic_numbers";
+
+    private static final int MAX_PATTERNS = 256;
 
     private MappingJson() {}
 
@@ -31,13 +34,23 @@ public final class MappingJson {
         Json.allow(
                 "mappings",
                 json,
-                Stream.concat(
-                                IndexDefinition.OPTIONS.stream(),
-                                Stream.of("properties", "_source", "_routing", "enabled"))
+                Stream.concat(IndexDefinition.OPTIONS.stream(), Stream.of("properties", "_routing", "enabled"))
                         .toArray(String[]::new));
         Unsupported.unlessDefault(json, "numeric_detection", "false");
         Unsupported.unlessDefault(json, "enabled", "true");
-        allowOnlyDefault(json, "_source", "enabled", "true");
+        if (json.has("_source")) {
+            JsonNode source = json.get("_source");
+            Json.allow("_source", source, "enabled", "includes", "excludes");
+            Unsupported.unlessDefault(source, "enabled", "true");
+            List<String> patterns = Stream.of("includes", "excludes")
+                    .flatMap(name -> Json.scalars(name, source.path(name)).stream())
+                    .toList();
+            if (patterns.size() > MAX_PATTERNS
+                    || patterns.stream().anyMatch(pattern -> pattern.length() > Mapping.MAX_PATH_CHARS)) {
+                throw Failure.invalid("[_source] may have " + MAX_PATTERNS + " patterns of " + Mapping.MAX_PATH_CHARS
+                        + " characters");
+            }
+        }
         allowOnlyDefault(json, "_routing", "required", "false");
         return parseProperties(json);
     }

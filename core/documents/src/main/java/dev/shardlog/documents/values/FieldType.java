@@ -14,7 +14,8 @@ public enum FieldType {
     BYTE,
     DOUBLE,
     FLOAT,
-    DATE;
+    DATE,
+    COMPLETION;
 
     /** The name in a mapping. */
     public String label() {
@@ -24,7 +25,7 @@ public enum FieldType {
     /** Whether {@link Values#number} turns its values into longs. */
     public boolean isNumeric() {
         return switch (this) {
-            case OBJECT, TEXT, KEYWORD, BOOLEAN -> false;
+            case OBJECT, TEXT, KEYWORD, BOOLEAN, COMPLETION -> false;
             case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, DATE -> true;
         };
     }

@@ -25,7 +25,8 @@ public final class Values {
             case DOUBLE -> ordered(path, type, text, decimal(path, text).doubleValue());
             case FLOAT -> ordered(path, type, text, decimal(path, text).floatValue());
             case DATE -> millis(path, text, false);
-            case OBJECT, TEXT, KEYWORD, BOOLEAN -> throw new IllegalArgumentException(type + " is not numeric");
+            case OBJECT, TEXT, KEYWORD, BOOLEAN, COMPLETION ->
+                throw new IllegalArgumentException(type + " is not numeric");
         };
     }
 

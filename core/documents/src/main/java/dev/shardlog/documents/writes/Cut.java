@@ -53,9 +53,20 @@ public final class Cut {
             return allText(source);
         }
         Cut cut = new Cut(source);
-        JsonSpans.forEachScalar(source, (path, start, end) -> {
-            if (isText(mapping.fields().get(path), end - start)) {
-                cut.add(path, start, end);
+        JsonSpans.forEachScalar(source, new JsonSpans.ScalarReader() {
+            @Override
+            public void read(String path, int start, int end) {
+                Field field = mapping.fields().get(path);
+                if (isText(field, end - start)) {
+                    cut.add(field == null ? cut.markedIfFirst(mapping, path, start) : path, start, end);
+                }
+            }
+
+            @Override
+            public void readNull(String path, int start, int end) {
+                if (isNullText(mapping.fields().get(path))) {
+                    cut.add(path, start, end);
+                }
             }
         });
         cut.skeleton = cut.withPlaceholders();
@@ -79,6 +90,11 @@ public final class Cut {
             }
 
             @Override
+            public void readNull(String path, int start, int end) {
+                found[0] |= isNullText(mapping.fields().get(path));
+            }
+
+            @Override
             public void name(String name) {
                 found[0] |= name.indexOf(MARK) >= 0;
             }
@@ -88,6 +104,24 @@ public final class Cut {
 
     static boolean isText(@Nullable Field field, int bytes) {
         return field == null || !field.isLive() || (bytes >= LONG_STRING_BYTES && isOnlyStored(field));
+    }
+
+    private static boolean isNullText(@Nullable Field field) {
+        return field != null && field.options().values().nullValue() != null && !field.isLive();
+    }
+
+    /** A completion's weight goes with the inputs of its own object, so the hash has to show where each object ends. */
+    private String markedIfFirst(Mapping mapping, String path, int start) {
+        if (!mapping.definition().multiplies() || spans == 0) {
+            return path;
+        }
+        StringBuilder marked = new StringBuilder(path);
+        for (int at = bounds[2 * spans - 1]; at < start; at++) {
+            if (source[at] == '{' || source[at] == '}') {
+                marked.append((char) source[at]);
+            }
+        }
+        return marked.toString();
     }
 
     private static boolean isOnlyStored(Field field) {

@@ -10,7 +10,9 @@ import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Failure;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,8 @@ public final class DocumentWalker {
         default void keyword(String path, Field field, String term) {}
 
         default void number(String path, Field field, long value) {}
+
+        default void completion(String path, Field field, CompletionInput input) {}
 
         /** Precedes the values that {@code copy_to} gives to another field. */
         default void copy(Field target, String value) {}
@@ -131,15 +135,18 @@ public final class DocumentWalker {
 
     private void value(String path, JsonParser parser) {
         switch (parser.currentToken()) {
-            case VALUE_NULL -> {}
+            case VALUE_NULL -> nothing(path, mapping.fields().get(path));
             case START_ARRAY -> {
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
                     value(path, parser);
                 }
             }
             case START_OBJECT -> {
-                if (isIgnored(path, mapping.fields().get(path))) {
+                Field field = mapping.fields().get(path);
+                if (isIgnored(path, field)) {
                     skip(path.length(), parser);
+                } else if (field != null && field.type() == FieldType.COMPLETION) {
+                    completions(path, field, parser);
                 } else {
                     expectObject(path);
                     members(path + ".", parser);
@@ -153,7 +160,7 @@ public final class DocumentWalker {
                 }
                 if (rules > LogRecord.FIRST_RULES
                         && parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
-                        && (field == null || !field.type().isNumeric())) {
+                        && (field == null || !field.type().isNumeric() || mapping.ignoresMalformed(field))) {
                     // No type takes a decimal beyond a double, or it would make its field text.
                     var _ = Values.number(path, FieldType.DOUBLE, parser.getString());
                 }
@@ -169,6 +176,42 @@ public final class DocumentWalker {
                     unmapped(path, parser);
                 }
             }
+        }
+    }
+
+    /** Takes a null. Its stand-in goes to no multi-field and no copy. */
+    void nothing(String path, @Nullable Field field) {
+        String standIn = field == null ? null : field.options().values().nullValue();
+        if (field != null && standIn != null) {
+            own(path, field, () -> standIn);
+        }
+    }
+
+    /** Takes the JSON of a scalar, a null, or a completion's object. */
+    void single(String path, Field field, byte[] json, int start, int end) {
+        switch (json[start]) {
+            case 'n' -> nothing(path, field);
+            case '{' -> {
+                try (JsonParser parser = JsonObject.enter(Arrays.copyOfRange(json, start, end))) {
+                    completions(path, field, parser);
+                }
+            }
+            default -> scalar(path, field, () -> JsonSpans.textOf(json, start, end));
+        }
+    }
+
+    private void completions(String path, Field field, JsonParser parser) {
+        ignoredLate |= field.options().late();
+        CompletionInput.read(path, requireNonNull(field.options().values().completion()), parser)
+                .forEach(input -> completion(path, field, input));
+    }
+
+    private void completion(String path, Field field, CompletionInput given) {
+        ignoredLate |= field.options().late();
+        CompletionInput input =
+                given.fitted(path, requireNonNull(field.options().values().completion()));
+        if (input != null) {
+            sink.completion(path, field, input);
         }
     }
 
@@ -277,6 +320,13 @@ public final class DocumentWalker {
     }
 
     void scalar(String path, Field field, Supplier<String> value) {
+        own(path, field, value);
+        if (!field.fields().isEmpty()) {
+            field.fields().forEach((name, other) -> scalar(path + "." + name, other, value));
+        }
+    }
+
+    private void own(String path, Field field, Supplier<String> value) {
         switch (field.type()) {
             case OBJECT -> throw Failure.invalid("[" + path + "] needs an object");
             case TEXT -> {
@@ -292,13 +342,17 @@ public final class DocumentWalker {
             case BOOLEAN -> sink.keyword(path, field, String.valueOf(Values.truth(path, value.get())));
             case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, DATE -> {
                 String text = value.get();
-                if (!text.isEmpty()) {
-                    number(path, field, text);
+                try {
+                    if (!text.isEmpty()) {
+                        number(path, field, text);
+                    }
+                } catch (Failure malformed) {
+                    if (!mapping.ignoresMalformed(field)) {
+                        throw malformed;
+                    }
                 }
             }
-        }
-        if (!field.fields().isEmpty()) {
-            field.fields().forEach((name, other) -> scalar(path + "." + name, other, value));
+            case COMPLETION -> completion(path, field, new CompletionInput(value.get(), 1, List.of()));
         }
     }
 

@@ -5,13 +5,16 @@ import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.runtime.Failure;
 import tools.jackson.core.JacksonException;
 
-/** Bounds how many more words a document is indexed as, through n-grams, shingles and copies, than its size accounts for. */
+/** Bounds how many more words a document is indexed as, through n-grams, shingles, completions and copies, than its size accounts for. */
 public final class ExtraWords implements DocumentWalker.Sink {
     /** A document with more is rejected, so this never changes. */
     public static final int MOST = 4 << 20;
 
     /** What a copy costs besides its text. */
     private static final int PER_COPY = 8;
+
+    /** The same for an input of a completion. */
+    private static final int PER_INPUT = 32;
 
     private final Mapping mapping;
     private long words;
@@ -37,7 +40,7 @@ public final class ExtraWords implements DocumentWalker.Sink {
 
     static void check(Mapping mapping, byte[] source) {
         if (mapping.definition().multiplies() && of(mapping, source) > MOST) {
-            throw Failure.invalid("its analysers and [copy_to] could make over " + MOST
+            throw Failure.invalid("its analysers, completions and [copy_to] could make over " + MOST
                     + " more words of the document, which is the limit");
         }
     }
@@ -45,6 +48,14 @@ public final class ExtraWords implements DocumentWalker.Sink {
     @Override
     public void text(String path, Field field, String text) {
         words += (mapping.analysisOf(field).growth() - 1L) * text.length();
+    }
+
+    @Override
+    public void completion(String path, Field field, CompletionInput input) {
+        long categoryChars =
+                input.categories().stream().mapToLong(String::length).sum();
+        words += (long) mapping.analysisOf(field).growth()
+                * (PER_INPUT + input.text().length() + categoryChars);
     }
 
     @Override

@@ -43,6 +43,8 @@ final class JsonSpans {
     interface ScalarReader {
         void read(String path, int start, int end);
 
+        default void readNull(String path, int start, int end) {}
+
         /** Hears each name as it is decoded, even one that has no scalar. */
         default void name(String name) {}
 
@@ -98,6 +100,8 @@ final class JsonSpans {
             skipValue();
             if (bytes[start] != 'n') {
                 reader.read(path, start, at);
+            } else {
+                reader.readNull(path, start, at);
             }
         }
     }

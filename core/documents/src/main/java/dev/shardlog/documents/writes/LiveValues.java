@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Finds what differs between two {@linkplain Cut skeletons} of the same text, as the values that columns have to take. */
 public final class LiveValues {
@@ -80,20 +81,28 @@ public final class LiveValues {
     }
 
     /** By path, for some of the members. */
-    private static Map<String, List<String>> valuesOf(Members members, int from, int to) {
-        Map<String, List<String>> values = new LinkedHashMap<>();
+    private static Map<String, List<@Nullable String>> valuesOf(Members members, int from, int to) {
+        Map<String, List<@Nullable String>> values = new LinkedHashMap<>();
         for (int member = from; member < to; member++) {
-            JsonSpans.forEachScalar(
-                    members,
-                    member,
-                    (path, start, end) -> values.computeIfAbsent(path, first -> new ArrayList<>(1))
-                            .add(JsonSpans.textOf(members.bytes(), start, end)));
+            JsonSpans.forEachScalar(members, member, new JsonSpans.ScalarReader() {
+                @Override
+                public void read(String path, int start, int end) {
+                    values.computeIfAbsent(path, first -> new ArrayList<>(1))
+                            .add(JsonSpans.textOf(members.bytes(), start, end));
+                }
+
+                @Override
+                public void readNull(String path, int start, int end) {
+                    values.computeIfAbsent(path, first -> new ArrayList<>(1)).add(null);
+                }
+            });
         }
         return values;
     }
 
-    private void compare(Map<String, List<String>> old, Map<String, List<String>> now) throws IOException {
-        for (Map.Entry<String, List<String>> values : now.entrySet()) {
+    private void compare(Map<String, List<@Nullable String>> old, Map<String, List<@Nullable String>> now)
+            throws IOException {
+        for (Map.Entry<String, List<@Nullable String>> values : now.entrySet()) {
             if (!values.getValue().equals(old.get(values.getKey()))) {
                 change(values.getKey(), values.getValue());
             }
@@ -105,11 +114,15 @@ public final class LiveValues {
         }
     }
 
-    private void change(String path, List<String> values) throws IOException {
+    private void change(String path, List<? extends @Nullable String> values) throws IOException {
         Field field = mapping.fields().get(path);
         if (field != null && field.isLive()) {
             for (String value : values) {
-                walker.scalar(path, field, () -> value);
+                if (value == null) {
+                    walker.nothing(path, field);
+                } else {
+                    walker.scalar(path, field, () -> value);
+                }
             }
             sink.changed(path, field);
         }

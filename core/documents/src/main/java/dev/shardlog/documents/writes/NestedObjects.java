@@ -76,16 +76,16 @@ public final class NestedObjects {
         /** Gives a sink the values that it is indexed with. */
         public void walk(DocumentWalker.Sink sink) {
             DocumentWalker walker = DocumentWalker.ofApplied(mapping, sink);
-            values.forEach(value -> walker.scalar(value.path, value.field, () -> textOf(value)));
+            values.forEach(value -> walker.single(value.path, value.field, json, value.start, value.end));
         }
 
         /** Its live values, by their path. */
-        Map<String, List<String>> texts() {
-            Map<String, List<String>> texts = new LinkedHashMap<>();
+        Map<String, List<@Nullable String>> texts() {
+            Map<String, List<@Nullable String>> texts = new LinkedHashMap<>();
             for (Value value : values) {
                 if (value.field.isLive()) {
                     texts.computeIfAbsent(value.path, first -> new ArrayList<>(1))
-                            .add(textOf(value));
+                            .add(json[value.start] == 'n' ? null : textOf(value));
                 }
             }
             return texts;
@@ -115,16 +115,41 @@ public final class NestedObjects {
 
         private Part current = root;
 
+        /** The object of a completion that is open. It is one value. */
+        private @Nullable Value completion;
+
+        private int depthOfCompletion;
+
         @Override
         public void enter(String path, int start) {
             outer.push(current);
             if (mapping.isNested(path)) {
                 current = addChild(path, current, start);
             }
+            Field field = mapping.fields().get(path);
+            if (field != null && field.type() == FieldType.COMPLETION) {
+                completion = new Value(path, field, start, start);
+                depthOfCompletion = outer.size();
+            }
+        }
+
+        @Override
+        public void readNull(String path, int start, int end) {
+            Field field = mapping.fields().get(path);
+            if (field != null && field.options().values().nullValue() != null) {
+                current.take(new Value(path, field, start, end));
+                if (!field.isLive()) {
+                    textOrdinals.add(current.ordinal);
+                }
+            }
         }
 
         @Override
         public void leave(int end) {
+            if (completion != null && depthOfCompletion == outer.size()) {
+                current.take(new Value(completion.path, completion.field, completion.start, end));
+                completion = null;
+            }
             Part before = outer.pop();
             if (!before.equals(current)) {
                 current.end = end;

@@ -18,13 +18,15 @@ public final class Recipes {
     /** Refuses a recipe that is not well formed. */
     public static Analyzer build(Analysis analysis) {
         try {
-            Analyzer analyzer = new GuardedAnalyzer(
-                    build(Part.of(Json.read(analysis.recipe().getBytes(UTF_8))), analysis.growth()), analysis);
-            // Lucene checks most options only when it makes a stream.
-            try (TokenStream trial = analyzer.tokenStream("", "")) {
-                trial.reset();
-            }
-            return analyzer;
+            return WorkMeter.ofThread().uncounted(() -> {
+                Analyzer analyzer = new GuardedAnalyzer(
+                        build(Part.of(Json.read(analysis.recipe().getBytes(UTF_8))), analysis.growth()), analysis);
+                // Lucene checks most options only when it makes a stream.
+                try (TokenStream trial = analyzer.tokenStream("", "")) {
+                    trial.reset();
+                }
+                return analyzer;
+            });
         } catch (IllegalArgumentException | IOException malformed) {
             throw Failure.invalid("an analyser cannot be built: " + malformed.getMessage());
         }
@@ -41,6 +43,11 @@ public final class Recipes {
                         Part.of(whole.options().path("tokenizer")),
                         whole.parts("filter"),
                         growth);
+            case "_shingles" ->
+                new FixedShingles(
+                        build(Part.of(whole.options().path("of")), growth),
+                        whole.count("words", 2),
+                        whole.flag("prefixes", false));
             case "standard" -> ChainAnalyzer.of(List.of(), whole, plain, growth);
             case "pattern" ->
                 ChainAnalyzer.of(

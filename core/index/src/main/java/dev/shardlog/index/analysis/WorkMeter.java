@@ -1,6 +1,8 @@
 package dev.shardlog.index.analysis;
 
 import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import org.apache.lucene.util.IOSupplier;
 
 /**
  * Counts the steps that one thread's analysers take, and stops a text that costs out of proportion to its length. A step is about
@@ -32,6 +34,16 @@ public final class WorkMeter {
     void begin(int chars, int growth, long freeSteps) {
         limit = steps
                 + Math.min(MOST_STEPS, freeSteps + (chars + 1L) * (STEPS_PER_CHAR + STEPS_PER_GROWN_WORD * growth));
+    }
+
+    /** Building an analyser must not count for the document that happens to need it first. */
+    <T> T uncounted(IOSupplier<T> work) throws IOException {
+        long before = steps;
+        try {
+            return work.get();
+        } finally {
+            steps = before;
+        }
     }
 
     void spend(long more) {

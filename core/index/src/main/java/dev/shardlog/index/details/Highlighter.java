@@ -69,11 +69,13 @@ final class Highlighter implements Detail {
             long parsedBytes = SearchMemory.parsedBytes(bytes);
             budget.spendOnDetails(bytes.length);
             budget.borrow(parsedBytes);
-            Map<String, List<String>> values = new HashMap<>();
+            Map<String, List<JsonNode>> values = new HashMap<>();
             fields.forEach(each -> values.put(each.field().sourcePath(), new ArrayList<>()));
-            gather("", Json.read(bytes), values);
+            SourceValues.gather("", Json.read(bytes), values);
             for (Prepared each : fields) {
                 String text = requireNonNull(values.get(each.field().sourcePath())).stream()
+                        .filter(value -> !value.isNull())
+                        .map(JsonNode::asString)
                         .filter(value -> value.length() <= each.field().ignoreAbove())
                         .collect(Collectors.joining(String.valueOf(WordFinder.SEPARATOR)));
                 for (Passage passage : text.isEmpty() ? List.<Passage>of() : passagesOf(each, text)) {
@@ -84,17 +86,6 @@ final class Highlighter implements Detail {
                 }
             }
             budget.borrow(-parsedBytes);
-        }
-    }
-
-    /** Adds the values at the paths that the map has. */
-    private static void gather(String path, JsonNode json, Map<String, List<String>> values) {
-        if (json.isObject()) {
-            json.forEachEntry((name, member) -> gather(path.isEmpty() ? name : path + "." + name, member, values));
-        } else if (json.isArray()) {
-            json.forEach(element -> gather(path, element, values));
-        } else if (!json.isNull() && values.containsKey(path)) {
-            values.get(path).add(json.asString());
         }
     }
 

@@ -86,7 +86,7 @@ public final class TopHits implements HitCollector {
         this.tied = Stream.generate(Batch::new).limit(levels.length).toArray(Batch[]::new);
     }
 
-    static List<SortOrder> ordersOf(Paging page) {
+    public static List<SortOrder> ordersOf(Paging page) {
         return page.sort().isEmpty() ? List.of(BEST_FIRST) : page.sort();
     }
 
@@ -315,12 +315,17 @@ public final class TopHits implements HitCollector {
         return size < few ? cut : cutting[few - 1];
     }
 
-    private void offer(int doc, float score) throws IOException {
+    /** A document of the segment that it has entered, with its keys. */
+    public Candidate candidateOf(int doc, float score) throws IOException {
         Key[] keys = new Key[levels.length];
         for (int depth = 0; depth < keys.length; depth++) {
             keys[depth] = level(depth).keyOf(doc, score);
         }
-        Candidate hit = new Candidate(requireNonNull(segment), doc, score, Arrays.asList(keys));
+        return new Candidate(requireNonNull(segment), doc, score, Arrays.asList(keys));
+    }
+
+    private void offer(int doc, float score) throws IOException {
+        Candidate hit = candidateOf(doc, score);
         long bytes = termBytesOf(hit) - keep(hit);
         if (bytes != 0) {
             budget.borrow(bytes);

@@ -4,7 +4,10 @@ import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFiltering;
 import dev.shardlog.runtime.Failure;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** What one search may use on one indexer. Any thread may call. */
 public final class Budget {
@@ -27,10 +30,30 @@ public final class Budget {
     private final AtomicLong buckets = new AtomicLong();
     private int patterns;
     private long detailSteps;
+    private BooleanSupplier late = () -> false;
+    private volatile boolean timedOut;
 
     public Budget(SearchMemory.Reservation memory, long mostAnswerBytes) {
         this.memory = memory;
         this.mostAnswerBytes = mostAnswerBytes;
+    }
+
+    /** Call before the search begins. */
+    public void limitTime(LongSupplier nowNs, long millis) {
+        long startNs = nowNs.getAsLong();
+        late = () -> TimeUnit.NANOSECONDS.toMillis(nowNs.getAsLong() - startNs) >= millis;
+    }
+
+    /** If it is, the caller leaves out what it was about to do, and the answer says so. */
+    public boolean isOutOfTime() {
+        if (late.getAsBoolean()) {
+            timedOut = true;
+        }
+        return timedOut;
+    }
+
+    public boolean hasTimedOut() {
+        return timedOut;
     }
 
     /** Counts the work of aggregating, and of scoring by functions. */
@@ -74,8 +97,8 @@ public final class Budget {
 
     /** Counts what it takes to search one index, until {@link #endIndex}. */
     public void borrow(long bytes) {
-        borrowedBytes.addAndGet(bytes);
         memory.add(bytes);
+        borrowedBytes.addAndGet(bytes);
     }
 
     public void endIndex() {

@@ -50,12 +50,23 @@ public final class Finder {
     /** @param statistics null if these partitions are all there are, or the search needs none */
     public IndexerMessages.Parts search(
             List<View> partitions, Search search, @Nullable Statistics statistics, Budget budget) throws IOException {
+        return search(partitions, search, statistics, budget, null);
+    }
+
+    /** @param ahead null unless the views are pinned */
+    public IndexerMessages.Parts search(
+            List<View> partitions,
+            Search search,
+            @Nullable Statistics statistics,
+            Budget budget,
+            @Nullable HitsAhead ahead)
+            throws IOException {
         List<SearchedSegment> segments = segmentsOf(partitions, search);
         List<SearchedSegment> counted = SearchedSegment.withChildren(segments);
         Scoring scoring = statistics == null
                 ? new Scoring(TermCounter.of(counted, search, budget), null)
                 : new Scoring(statistics, new TermCounter(counted, budget));
-        HitFinder hits = new HitFinder(segments, search, workers, budget);
+        HitFinder hits = new HitFinder(segments, search, workers, budget, ahead);
 
         int largestSegment = 0;
         for (SearchedSegment segment : counted) {
@@ -78,7 +89,7 @@ public final class Finder {
                                     .run(search.aggregations())));
             budget.endIndex();
         }
-        return new IndexerMessages.Parts(parts, budget.answerBytes());
+        return new IndexerMessages.Parts(parts, budget.answerBytes(), budget.hasTimedOut());
     }
 
     public List<Words> lookUp(List<View> partitions, List<Lookup> lookups, Budget budget) throws IOException {
@@ -89,7 +100,10 @@ public final class Finder {
                         .toList()));
         List<Words> found = new ArrayList<>();
         for (Lookup lookup : lookups) {
-            found.add(new WordCounter(SearchedSegment.withChildren(segments), lookup, budget).run());
+            found.add(
+                    lookup.completing() == null
+                            ? new WordCounter(SearchedSegment.withChildren(segments), lookup, budget).run()
+                            : new Completer(lookup, lookup.completing(), budget).run(segments));
         }
         return found;
     }

@@ -15,6 +15,7 @@ import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.plan.Search;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the first hits of one search, and reads their documents. */
 final class HitFinder {
@@ -26,8 +27,15 @@ final class HitFinder {
     private final Search search;
     private final SegmentWorkers workers;
     private final Budget budget;
+    private final @Nullable HitsAhead ahead;
 
-    HitFinder(List<SearchedSegment> segments, Search search, SegmentWorkers workers, Budget budget) {
+    HitFinder(
+            List<SearchedSegment> segments,
+            Search search,
+            SegmentWorkers workers,
+            Budget budget,
+            @Nullable HitsAhead ahead) {
+        this.ahead = ahead;
         this.segments = segments;
         this.search = search;
         this.workers = workers;
@@ -35,27 +43,43 @@ final class HitFinder {
     }
 
     Found find(Search.Scope scope, Translator translator) throws IOException {
+        if (ahead != null && search.page().resume() != null) {
+            List<TopHits.Candidate> next = ahead.next(
+                    translator.sorting(scope.sortFilters()),
+                    segments,
+                    search.page(),
+                    budget,
+                    top -> sweep(scope, translator, search.withTop(top, 0, 0)).hits());
+            // A scroll repeats its first page's total and best score.
+            return new Found(0, false, 0, fetch(scope, translator, next), new Matches(budget::borrow));
+        }
+        Sweep all = sweep(scope, translator, search);
+        List<SearchHit> hits = fetch(scope, translator, all.hits());
+        // The best score need not be among the first hits of another order.
+        float bestScore = search.page().trackScores() && !search.page().isBestFirst()
+                ? all.bestScore()
+                : hits.isEmpty() ? 0 : hits.getFirst().score();
+        return new Found(all.total(), all.isExact(), bestScore, hits, all.matches());
+    }
+
+    private Sweep sweep(Search.Scope scope, Translator translator, Search wanted) throws IOException {
         Clause query = translator.translate(scope.query(), search.page().scored());
         Clause postFilter = scope.postFilter() == null ? null : translator.translate(scope.postFilter(), false);
         Sorting sorting = translator.sorting(scope.sortFilters());
         List<Sweep> shares = workers.run(
                 segments,
                 likelyWork(query),
-                () -> new Sweep(sorting, search, query, postFilter, budget),
+                () -> new Sweep(sorting, wanted, query, postFilter, budget),
                 (segment, sweep) -> sweep.run(segment));
         Sweep all = shares.getFirst();
         shares.subList(1, shares.size()).forEach(all::absorb);
-        List<TopHits.Candidate> chosen = all.hits();
-        List<SearchHit> hits = new HitFetcher(scope.index(), search.page(), search.fetch(), budget).fetch(chosen);
-        if (!scope.details().isEmpty()) {
-            hits = new HitDetailer(scope, translator, budget).add(0, chosen, hits);
-        }
+        return all;
+    }
 
-        // The best score need not be among the first hits of another order.
-        float bestScore = search.page().trackScores() && !search.page().isBestFirst()
-                ? all.bestScore()
-                : hits.isEmpty() ? 0 : hits.getFirst().score();
-        return new Found(all.total(), all.isExact(), bestScore, hits, all.matches());
+    private List<SearchHit> fetch(Search.Scope scope, Translator translator, List<TopHits.Candidate> chosen)
+            throws IOException {
+        List<SearchHit> hits = new HitFetcher(scope.index(), search.page(), search.fetch(), budget).fetch(chosen);
+        return scope.details().isEmpty() ? hits : new HitDetailer(scope, translator, budget).add(0, chosen, hits);
     }
 
     /** Judges by the largest segment. Asking each would cost a small search as much as running it. */

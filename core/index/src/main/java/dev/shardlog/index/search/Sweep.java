@@ -31,6 +31,7 @@ final class Sweep {
     private final @Nullable Clause postFilter;
     private final HitCollector top;
     private final Matches matches;
+    private final Budget budget;
     private final Window window = WINDOWS.get();
     private final boolean scored;
     private final boolean scoresAll;
@@ -44,6 +45,7 @@ final class Sweep {
         this.search = search;
         this.query = query;
         this.postFilter = postFilter;
+        this.budget = budget;
         this.top = HitCollector.of(sorting, search.page(), budget);
         this.matches = new Matches(budget::borrow);
         this.scored = search.page().scored();
@@ -59,7 +61,7 @@ final class Sweep {
     }
 
     private void pass(SearchedSegment segment) throws IOException {
-        Matcher matcher = query.open(segment);
+        Matcher matcher = budget.isOutOfTime() ? null : query.open(segment);
         if (matcher == null) {
             return;
         }
@@ -67,7 +69,7 @@ final class Sweep {
         int maxDoc = segment.maxDoc();
         top.enter(segment, matcher);
         for (int doc = matcher.next(0);
-                doc < maxDoc;
+                doc < maxDoc && !budget.isOutOfTime();
                 doc = window.end() < maxDoc ? matcher.next(window.end()) : maxDoc) {
             int base = doc & -Long.SIZE;
             window.reset(base, (int) Math.min((long) base + span, maxDoc));

@@ -67,7 +67,7 @@ final class WordCounter {
             documents += LiveCounts.frequency(segment, new Term(Schema.INDEX, lookup.index()));
             words += segment.mayHave(field) ? LiveCounts.size(segment, field).words() : 0;
         }
-        return new Words(documents, words, longestShingle(), typed, counts, respellings);
+        return new Words(documents, words, longestShingle(), typed, counts, respellings, List.of());
     }
 
     /** Tries the analyser on three words of three letters. */

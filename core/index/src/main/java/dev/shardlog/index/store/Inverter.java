@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.writes.CompletionInput;
 import dev.shardlog.documents.writes.Cut;
 import dev.shardlog.documents.writes.DocumentWalker;
 import dev.shardlog.documents.writes.NestedObjects;
@@ -18,6 +19,7 @@ import dev.shardlog.runtime.Invariants;
 import dev.shardlog.runtime.Printable;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -170,11 +172,31 @@ final class Inverter implements DocumentWalker.Sink, Closeable {
     }
 
     @Override
-    public void text(String path, Field field, String text) {
+    public void completion(String path, Field field, CompletionInput input) {
+        Analysis analysis = requireNonNull(walked).analysisOf(field);
+
+        try {
+            texts.addTerms(
+                    doc,
+                    nameOfText(path),
+                    () -> CompletionTerms.termsOf(
+                            analysis, requireNonNull(field.options().values().completion()), input));
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
+    }
+
+    private String nameOfText(String path) {
         String name = names.of(path);
         if (!texts.has(name)) {
             fields.add(new TextField(name, "", Store.NO));
         }
+        return name;
+    }
+
+    @Override
+    public void text(String path, Field field, String text) {
+        String name = nameOfText(path);
         Analysis analysis = requireNonNull(walked).analysisOf(field);
         texts.add(doc, name, text, Analyzers.of(analysis), analysis.equals(Analysis.STANDARD));
         if (field.options().withoutNorms()) {

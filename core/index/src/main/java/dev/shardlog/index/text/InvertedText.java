@@ -19,6 +19,7 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +45,7 @@ public final class InvertedText {
 
     /** @param standard whether the analyser is Lucene's standard one, without stop words */
     public void add(int doc, String name, String text, Analyzer analyzer, boolean standard) {
-        FieldWords field = fields.computeIfAbsent(name, first -> new FieldWords());
-        if (!field.endsWith(doc)) {
-            ofDocument.add(name);
-        }
-        field.begin(doc, POSITION_GAP);
+        FieldWords field = beginValue(doc, name);
         // Half of a surrogate pair at the end of the tokeniser's buffer costs words, so dividing would change which.
         if (!standard || !UnicodeUtil.validUTF16String(text)) {
             analyse(text, analyzer, field);
@@ -63,6 +60,28 @@ public final class InvertedText {
             }
             from = to;
         }
+    }
+
+    /** Adds terms that the caller makes, unless the document has passed its bounds. */
+    public void addTerms(int doc, String name, IOSupplier<List<BytesRef>> terms) throws IOException {
+        FieldWords field = beginValue(doc, name);
+        if (bytesOfDocument < MOST_BYTES_OF_DOCUMENT && stepsOfDocument < WorkMeter.MOST_STEPS) {
+            long stepsBefore = WorkMeter.ofThread().steps();
+            for (BytesRef term : terms.get()) {
+                bytesOfDocument += BYTES_PER_WORD + term.length;
+                field.word(term.bytes, term.offset, term.length, 1);
+            }
+            stepsOfDocument += WorkMeter.ofThread().steps() - stepsBefore;
+        }
+    }
+
+    private FieldWords beginValue(int doc, String name) {
+        FieldWords field = fields.computeIfAbsent(name, first -> new FieldWords());
+        if (!field.endsWith(doc)) {
+            ofDocument.add(name);
+        }
+        field.begin(doc, POSITION_GAP);
+        return field;
     }
 
     private void analyse(String text, Analyzer analyzer, FieldWords field) {

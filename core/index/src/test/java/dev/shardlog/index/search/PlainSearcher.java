@@ -266,7 +266,12 @@ final class PlainSearcher {
                         .map(key -> Key.ofReal(steps.stepOf(steps.column().valueOf(key.number()), same -> same)))
                         .distinct()
                         .forEach(step -> group.apply(step).add(match)));
-            case RangeAggregation(SearchColumn column, Key missing, List<RangeAggregation.Span> spans, boolean _) ->
+            case RangeAggregation(
+                    SearchColumn column,
+                    Key missing,
+                    List<RangeAggregation.Span> spans,
+                    boolean _,
+                    var _) ->
                 spans.forEach(span -> groups.put(
                         Key.of(groups.size()),
                         matches.stream()

@@ -18,6 +18,7 @@ import dev.shardlog.query.hits.HitWriter;
 import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SortOrder;
@@ -29,6 +30,7 @@ import dev.shardlog.query.queries.MatchAll;
 import dev.shardlog.query.queries.Query;
 import dev.shardlog.query.queries.ScoreFunction;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -80,6 +82,41 @@ class PrunedSearchTest {
     }
 
     @Test
+    void aScrollsPagesComeFromAFewPassesAndAreThoseOfOneSearch() throws IOException {
+        for (int i = 0; i < SEARCHES / 10; i++) {
+            Search asked = searches.search();
+            Search.Scope scope =
+                    i % 2 == 0 ? asked.scopes().getFirst() : new Search.Scope("shop", new MatchAll(), null, List.of());
+            Paging first = page(asked.page().sort(), 50, null).scrolled(List.of(), null);
+            SearchMemory.Reservation kept = new SearchMemory(1 << 30).reserve();
+            HitsAhead ahead = new HitsAhead(kept);
+            Set<Long> runs = new HashSet<>();
+            List<SearchHit> all = new ArrayList<>();
+            for (List<SearchHit> hits = find(scope, first).best(); !hits.isEmpty(); runs.add(kept.bytes())) {
+                all.addAll(hits);
+                SearchHit last = hits.getLast();
+                Paging next = first.scrolled(
+                        last.sort().isEmpty() ? List.of(Key.ofReal(last.score())) : last.sort(),
+                        new Paging.Resume("shop", last.document().id()));
+                hits = finder.search(
+                                List.of(view),
+                                new Search(List.of(scope), next, FetchOptions.IDS, List.of(), null),
+                                null,
+                                new Budget(new SearchMemory(1 << 30).reserve(), 1 << 30),
+                                ahead)
+                        .parts()
+                        .getFirst()
+                        .best();
+            }
+            assertThat(idsOf(all))
+                    .as("%s", asked)
+                    .isEqualTo(idsOf(find(scope, first.withTop(2 * PRODUCTS)).best()));
+            assertThat(runs).hasSizeLessThanOrEqualTo(3);
+            assertThat(kept.bytes() > 0).isEqualTo(all.size() > 50);
+        }
+    }
+
+    @Test
     void collapsingKeepsTheFirstHitOfEachGroup() throws IOException {
         for (int i = 0; i < SEARCHES; i++) {
             Search asked = searches.search();
@@ -124,7 +161,7 @@ class PrunedSearchTest {
             List<SearchHit> all = find(
                             new Search.Scope("shop", query, null, List.of()), page(List.of(), PRODUCTS, null))
                     .best();
-            HitDetails explained = new HitDetails(List.of(), List.of(), Map.of(), true, List.of());
+            HitDetails explained = new HitDetails(List.of(), List.of(), List.of(), Map.of(), true, List.of(), null);
             List<SearchHit> first = find(
                             new Search.Scope("shop", query, null, List.of(), List.of(explained), Map.of()),
                             page(List.of(), 10, null))

@@ -190,7 +190,7 @@ final class RandomSearches {
         Aggregation.Shape shape = switch (random.nextInt(7)) {
             case 0 -> new MetricAggregation(number, missing, null);
             case 1 -> new HistogramAggregation(number, missing, oneOf(List.of(12.5, 40.0)), 1, 10, 1, 0, 0, false);
-            case 2 -> new RangeAggregation(number, missing, some(4, this::span), false);
+            case 2 -> new RangeAggregation(number, missing, some(4, this::span), false, null);
             case 3 -> {
                 filters.add(query(1));
                 yield new FilterAggregation(filters.size() - 1);

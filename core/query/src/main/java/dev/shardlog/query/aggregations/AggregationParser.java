@@ -119,6 +119,7 @@ public final class AggregationParser {
             case "min", "max", "avg", "sum" ->
                 MetricAggregation.parse(this, kind, body, Statistic.valueOf(kind.toUpperCase(Locale.ROOT)));
             case "nested", "reverse_nested" -> requireNonNull(nested);
+            case "date_range" -> RangeAggregation.parseDates(this, body);
             case "range" -> RangeAggregation.parse(this, body);
             case "stats" -> MetricAggregation.parse(this, kind, body, null);
             case "terms" -> TermsAggregation.parse(this, body, children);

@@ -1,8 +1,10 @@
 package dev.shardlog.query.aggregations;
 
+import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Values;
+import dev.shardlog.query.model.DateMath;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
 import dev.shardlog.runtime.Failure;
@@ -11,14 +13,24 @@ import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A bucket for each span, with the span's place in the list as its key. */
+/**
+ * A bucket for each span, with the span's place in the list as its key.
+ *
+ * @param dates null unless it is a {@code date_range}
+ */
 @WireName("Ranges")
 public record RangeAggregation(
-        SearchColumn column, @Nullable Key missing, List<Span> spans, boolean keyed) implements Aggregation.Shape {
+        SearchColumn column,
+        @Nullable Key missing,
+        List<Span> spans,
+        boolean keyed,
+        @Nullable DateFormat dates) implements Aggregation.Shape {
     private static final int MAX_SPANS = 1000;
     private static final BigInteger LEAST_LONG = BigInteger.valueOf(Long.MIN_VALUE);
     private static final BigInteger GREATEST_LONG = BigInteger.valueOf(Long.MAX_VALUE);
@@ -32,17 +44,48 @@ public record RangeAggregation(
 
     static RangeAggregation parse(AggregationParser parser, JsonNode body) {
         Json.allow("range", body, "field", "missing", "ranges", "keyed");
-        SearchColumn column = parser.numbersOf("range", body, false);
+        return parse(parser.numbersOf("range", body, false), body, RangeAggregation::span, null);
+    }
+
+    static RangeAggregation parseDates(AggregationParser parser, JsonNode body) {
+        Json.allow("date_range", body, "field", "missing", "ranges", "keyed", "format", "time_zone");
+        SearchColumn column = parser.columnOf(body);
+        if (column.type() != null && column.type() != FieldType.DATE) {
+            throw Failure.invalid("[date_range] needs a date, which [" + column.path() + "] is not");
+        }
+        DateFormat dates = DateFormat.parse(body, column.dateFormat());
+        return parse(
+                column.type() == null ? new SearchColumn(column.path(), FieldType.DATE) : column,
+                body,
+                range -> spanOfDates(range, dates, parser.nowMillis()),
+                dates);
+    }
+
+    private static Span spanOfDates(JsonNode range, DateFormat dates, long nowMillis) {
+        ObjectNode numbers = Json.object();
+        Json.members("ranges", range).forEach(member -> numbers.set(member.getKey(), member.getValue()));
+        StringJoiner ends = new StringJoiner("-");
+        for (String end : List.of("from", "to")) {
+            if (range.hasNonNull(end) && !range.get(end).isNumber()) {
+                numbers.put(end, DateMath.millis(end, Json.scalar(end, range.get(end)), dates, nowMillis, false));
+            }
+            ends.add(range.hasNonNull(end) ? dates.printer().apply((long) Json.number(numbers, end, 0)) : "*");
+        }
+        return span(range.has("key") ? numbers : numbers.put("key", ends.toString()));
+    }
+
+    private static RangeAggregation parse(
+            SearchColumn column, JsonNode body, Function<JsonNode, Span> reader, @Nullable DateFormat dates) {
         JsonNode ranges = body.path("ranges");
         if (!ranges.isArray() || ranges.isEmpty() || ranges.size() > MAX_SPANS) {
             throw Failure.invalid("[ranges] must be an array of 1 to " + MAX_SPANS + " ranges");
         }
         List<Span> spans = ranges.valueStream()
-                .map(RangeAggregation::span)
+                .map(reader)
                 .sorted(Comparator.comparingDouble(Span::from).thenComparingDouble(Span::to))
                 .toList();
         return new RangeAggregation(
-                column, AggregationParser.missingOf(column, body), spans, Json.flag(body, "keyed", false));
+                column, AggregationParser.missingOf(column, body), spans, Json.flag(body, "keyed", false), dates);
     }
 
     private static Span span(JsonNode json) {
@@ -67,7 +110,16 @@ public record RangeAggregation(
 
     @Override
     public String type() {
-        return "range";
+        return dates == null ? "range" : "date_range";
+    }
+
+    private void putEnd(ObjectNode bucket, String name, double end) {
+        if (Double.isFinite(end)) {
+            bucket.put(name, end);
+            if (dates != null) {
+                bucket.put(name + "_as_string", dates.printer().apply((long) end));
+            }
+        }
     }
 
     @Override
@@ -86,12 +138,8 @@ public record RangeAggregation(
             if (!keyed) {
                 element.put("key", span.label());
             }
-            if (Double.isFinite(span.from())) {
-                element.put("from", span.from());
-            }
-            if (Double.isFinite(span.to())) {
-                element.put("to", span.to());
-            }
+            putEnd(element, "from", span.from());
+            putEnd(element, "to", span.to());
             merger.fill(element, children, sums.getOrDefault(Key.of(i), MergedBucket.NOTHING));
         }
     }

@@ -21,7 +21,7 @@ public record FetchOptions(
     public static final FetchOptions IDS = new FetchOptions(null, true, false, false, 0, 0);
 
     public static FetchOptions parse(JsonNode json, Paging page) {
-        // No field is stored apart from the source, so naming some only leaves that out.
+        // Stored fields come with the details, so here naming some only leaves the source out.
         List<String> stored = Json.scalars("stored_fields", json.path("stored_fields"));
         boolean bare = stored.contains("_none_");
         SourceFilter source = json.has("stored_fields") && !json.has("_source") && !stored.contains("_source")

@@ -1,43 +1,52 @@
 package dev.shardlog.query.hits;
 
+import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.queries.Query;
 import dev.shardlog.query.queries.QueryParser;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
  * What an indexer works out for each hit of one index, besides its source.
  *
  * @param named the queries that have a {@code _name}
+ * @param shown what the mapping lets hits show of their sources; null for all
  */
 public record HitDetails(
         List<Highlight> highlights,
         List<DocValueField> columns,
+        List<SourceField> fields,
         Map<String, Query> named,
         boolean explain,
-        List<NestedHits> innerHits) {
+        List<NestedHits> innerHits,
+        @Nullable SourceFilter shown) {
     /** The members of a request that it reads. */
-    public static final List<String> KEYS = List.of("highlight", "docvalue_fields", "explain");
+    public static final List<String> KEYS =
+            List.of("highlight", "docvalue_fields", "fields", "stored_fields", "explain", "whole_source");
 
     /** For a search's hits, and then for those of each of its {@code top_hits}. Empty if none has any. Call it after reading the queries. */
     public static List<HitDetails> parse(QueryParser parser, JsonNode search, List<JsonNode> topHits) {
         if (parser.named().isEmpty()
                 && parser.level().innerHits().isEmpty()
-                && !isAskedIn(search)
-                && topHits.stream().noneMatch(HitDetails::isAskedIn)) {
+                && parser.mapping().shownSource().isMissingNode()
+                && !isAskedIn(parser, search)
+                && topHits.stream().noneMatch(json -> isAskedIn(parser, json))) {
             return List.of();
         }
         return Stream.concat(Stream.of(search), topHits.stream())
-                .map(json -> parse(parser, json))
+                .map(json -> ofList(
+                        parser, json, Json.flag(search, "whole_source", false) ? null : shownBy(parser.mapping())))
                 .toList();
     }
 
     /** For one list of hits. */
-    static HitDetails parse(QueryParser parser, JsonNode json) {
+    static HitDetails ofList(QueryParser parser, JsonNode json, @Nullable SourceFilter shown) {
         QueryParser.Level level = parser.level();
         // The names and inner hits of a [highlight_query] count for nothing.
         return new HitDetails(
@@ -45,14 +54,24 @@ public record HitDetails(
                         ? parser.within(new QueryParser.Level(""), () -> Highlight.parse(parser, json.get("highlight")))
                         : List.of(),
                 DocValueField.parse(parser, json.path("docvalue_fields")),
+                SourceField.parse(parser, json),
                 new LinkedHashMap<>(level.named()),
                 Json.flag(json, "explain", false),
                 level.innerHits().stream()
                         .map(listing -> NestedHits.parse(parser, listing))
-                        .toList());
+                        .toList(),
+                shown);
     }
 
-    private static boolean isAskedIn(JsonNode json) {
-        return json.has("highlight") || json.has("docvalue_fields") || Json.flag(json, "explain", false);
+    private static @Nullable SourceFilter shownBy(Mapping mapping) {
+        return mapping.shownSource().isMissingNode() ? null : SourceFilter.parse(mapping.shownSource());
+    }
+
+    private static boolean isAskedIn(QueryParser parser, JsonNode json) {
+        return (json.has("stored_fields") && !SourceField.parse(parser, json).isEmpty())
+                || json.has("highlight")
+                || json.has("docvalue_fields")
+                || json.has("fields")
+                || Json.flag(json, "explain", false);
     }
 }

@@ -47,7 +47,7 @@ public record NestedHits(
                         listing.query(),
                         page,
                         FetchOptions.parse(options, page).between(0, page.top()),
-                        HitDetails.parse(parser, options),
+                        HitDetails.ofList(parser, options, null),
                         Nested.sortFilters(parser, page.nestedSorts().toList())));
     }
 

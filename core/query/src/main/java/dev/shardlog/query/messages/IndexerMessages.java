@@ -132,8 +132,15 @@ public final class IndexerMessages {
     @Compact
     public record LookedUp(List<Words> words, long bytes) {}
 
-    /** @param bytes about what they take on the heap */
-    public record Parts(List<Part> parts, long bytes) {}
+    /**
+     * @param bytes about what they take on the heap
+     * @param timedOut whether the search's {@code timeout} has left some documents unseen
+     */
+    public record Parts(List<Part> parts, long bytes, boolean timedOut) {
+        public Parts(List<Part> parts, long bytes) {
+            this(parts, bytes, false);
+        }
+    }
 
     /**
      * What was found in one index.

@@ -32,10 +32,14 @@ import tools.jackson.databind.node.ObjectNode;
  * @param columns the paths that it sorts or aggregates by
  * @param nowMillis what its date math starts from
  * @param unread whether it has a {@link QueryString} or needs an analyser, so that every indexer parses it again
+ * @param timeoutMillis how long each indexer may look for matches
  */
-public record SearchPlan(long[] versions, byte[] queries, List<String> columns, long nowMillis, boolean unread) {
+public record SearchPlan(
+        long[] versions, byte[] queries, List<String> columns, long nowMillis, boolean unread, long timeoutMillis) {
     /** The kind of the refusal of a search whose sorts or aggregations are outdated. */
     public static final Failure.Kind OUTDATED = Failure.Kind.CONFLICT;
+
+    public static final long NO_TIMEOUT = Long.MAX_VALUE;
 
     private static final String QUERY = "query";
     private static final String POST_FILTER = "post_filter";

@@ -270,13 +270,19 @@ final class FieldQueries {
     }
 
     private static boolean isSearchable(@Nullable Field field) {
-        return field != null && field.type() != FieldType.OBJECT && (field.indexed() || field.docValues());
+        return field != null
+                && field.type() != FieldType.OBJECT
+                && field.type() != FieldType.COMPLETION
+                && (field.indexed() || field.docValues());
     }
 
     /** Null if no document can have a value there. */
     @Nullable
     Field leaf(String path) {
         Field field = field(path);
+        if (field != null && field.type() == FieldType.COMPLETION) {
+            throw Failure.invalid("[" + path + "] is a completion, which only [suggest] can search");
+        }
         if (field != null && !field.indexed() && !field.docValues()) {
             throw Failure.invalid("cannot search on field [" + path + "] since it is not indexed");
         }

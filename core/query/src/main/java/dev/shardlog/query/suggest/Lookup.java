@@ -16,4 +16,15 @@ public record Lookup(
         @Nullable Analysis analysis,
         String text,
         List<Speller> spellers,
-        List<String> terms) {}
+        List<String> terms,
+        @Nullable Completing completing) {
+    Lookup(
+            String index,
+            String path,
+            @Nullable Analysis analysis,
+            String text,
+            List<Speller> spellers,
+            List<String> terms) {
+        this(index, path, analysis, text, spellers, terms, null);
+    }
+}

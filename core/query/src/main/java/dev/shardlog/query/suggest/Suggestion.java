@@ -5,7 +5,7 @@ import java.util.List;
 import tools.jackson.databind.node.ArrayNode;
 
 /** One named suggestion of a search. */
-sealed interface Suggestion permits TermSuggestion, PhraseSuggestion {
+sealed interface Suggestion permits TermSuggestion, PhraseSuggestion, CompletionSuggestion {
     int USUAL_SIZE = 5;
 
     List<Speller> spellers();

@@ -5,12 +5,15 @@ import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -26,7 +29,11 @@ public final class Suggestions {
 
     private final List<Named> all = new ArrayList<>();
 
-    public Suggestions(List<Mapping> mappings, JsonNode json) {
+    private final @Nullable SourceFilter source;
+
+    /** @param source what completions show of their documents; null for nothing */
+    public Suggestions(List<Mapping> mappings, JsonNode json, @Nullable SourceFilter source) {
+        this.source = source;
         for (Map.Entry<String, JsonNode> member : Json.members("suggest", json)) {
             if (!member.getKey().equals("text")) {
                 add(mappings, member.getKey(), member.getValue(), json.path("text"));
@@ -35,14 +42,24 @@ public final class Suggestions {
     }
 
     private void add(List<Mapping> mappings, String name, JsonNode json, JsonNode commonText) {
-        Json.allow("suggest", json, "text", "term", "phrase");
-        String text = Json.scalar("text", json.has("text") ? json.get("text") : commonText);
+        Json.allow("suggest", json, "text", "prefix", "term", "phrase", "completion");
+        String text = Json.scalar(
+                "text",
+                json.has("prefix") && json.has("completion")
+                        ? json.get("prefix")
+                        : json.has("text") ? json.get("text") : commonText);
         if (text.length() > MAX_TEXT_CHARS
                 || (all.size() + 1) * Math.max(1, mappings.size()) > MAX_SUGGESTIONS
-                || json.has("term") == json.has("phrase")) {
+                || Stream.of("term", "phrase", "completion").filter(json::has).count() != 1) {
             throw Failure.invalid("[suggest] takes at most " + MAX_SUGGESTIONS
-                    + " suggestions, counting each index, and each needs either [term] or [phrase], and a [text] of at most "
+                    + " suggestions, counting each index, and each needs one of [term], [phrase] and [completion], and a [text] of at most "
                     + MAX_TEXT_CHARS + " characters");
+        }
+        if (json.has("completion")) {
+            CompletionSuggestion completion =
+                    CompletionSuggestion.parse(mappings, json.get("completion"), text, source);
+            all.add(new Named(name, "completion", completion, completion.lookups()));
+            return;
         }
         String kind = json.has("term") ? "term" : "phrase";
         JsonNode options = json.get(kind);

@@ -21,7 +21,12 @@ public record Words(
         int longestShingle,
         List<Typed> typed,
         Map<String, Map<String, Count>> counts,
-        List<Respelling> respellings) {
+        List<Respelling> respellings,
+        List<Completing.Option> completions) {
+    public static Words ofCompletions(List<Completing.Option> best) {
+        return new Words(0, 0, 1, List.of(), Map.of(), List.of(), best);
+    }
+
     /** A word of the text, and where it stands there. */
     public record Typed(String term, int start, int end, boolean shingle) {}
 
@@ -49,7 +54,8 @@ public record Words(
                 parts.getFirst().longestShingle,
                 parts.getFirst().typed,
                 counts,
-                parts.stream().flatMap(part -> part.respellings.stream()).toList());
+                parts.stream().flatMap(part -> part.respellings.stream()).toList(),
+                parts.stream().flatMap(part -> part.completions.stream()).toList());
     }
 
     Count countOf(String path, String term) {

@@ -55,6 +55,7 @@ record ByQuery(
                 .retain("query", "slice", "sort")
                 .put("size", Math.min(most, call.number("scroll_size", 1, USUAL_BATCH)))
                 .put("seq_no_primary_term", true)
+                .put("whole_source", true)
                 .put("_source", verb != Action.Verb.DELETE);
         return new ByQuery(verb, call.indexes(), search, null, Map.of(), unbounded(most), proceeds(body));
     }
@@ -75,6 +76,7 @@ record ByQuery(
         long most = Json.count(body, "max_docs", Integer.MAX_VALUE);
         ObjectNode search = ((ObjectNode) source.deepCopy())
                 .without("index")
+                .put("whole_source", true)
                 .put("size", Math.min(most, Json.count(source, "size", USUAL_BATCH)))
                 .put("version", true);
         return new ByQuery(

@@ -1,11 +1,15 @@
 package dev.shardlog.indexer.search;
 
 import dev.shardlog.index.columns.View;
+import dev.shardlog.index.search.HitsAhead;
 import dev.shardlog.indexer.replica.FileGuard;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -20,6 +24,7 @@ final class Pin {
     final SearchMemory.Reservation memory;
     final long openedNs;
     final Map<Integer, Held> partitions = new TreeMap<>();
+    private final Map<List<Integer>, HitsAhead> ahead = new HashMap<>();
     PinMessages.@Nullable Memo memo;
     PinMessages.Cursor cursor = PinMessages.Cursor.START;
     Duration keep;
@@ -36,6 +41,11 @@ final class Pin {
         this.keep = keep;
         this.openedNs = nowNs;
         this.usedNs = nowNs;
+    }
+
+    HitsAhead hitsAheadIn(List<IndexerMessages.Target> targets) {
+        return ahead.computeIfAbsent(
+                targets.stream().map(IndexerMessages.Target::partition).toList(), first -> new HitsAhead(memory));
     }
 
     long lagMillisAt(long nowNs) {

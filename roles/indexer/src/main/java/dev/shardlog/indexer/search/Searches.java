@@ -8,6 +8,7 @@ import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SegmentWorkers;
 import dev.shardlog.index.queries.Translator;
 import dev.shardlog.index.search.Finder;
+import dev.shardlog.index.search.HitsAhead;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.index.syntax.StringSyntax;
@@ -119,6 +120,9 @@ public final class Searches {
     public CompletableFuture<IndexerMessages.Searched> search(
             IndexerMessages.SearchPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
         IndexerMessages.Asker asker = asked.asker();
+        HitsAhead ahead = asker.lease() == null
+                ? null
+                : pins.use(asker.token(), asker.lease()).hitsAheadIn(asked.targets());
         // It is taken before the views, which can only be newer.
         AtomicLong lagMillis = new AtomicLong(
                 asker.lease() == null
@@ -135,7 +139,13 @@ public final class Searches {
                                                     lagMillis.set(millis);
                                                     return ready;
                                                 })),
-                        (views, budget) -> finder.search(views, updated(asked.search()), asked.statistics(), budget))
+                        (views, budget) -> {
+                            SearchPlan plan = asked.search().plan();
+                            if (plan != null && plan.timeoutMillis() != SearchPlan.NO_TIMEOUT) {
+                                budget.limitTime(around.loop()::nowNs, plan.timeoutMillis());
+                            }
+                            return finder.search(views, updated(asked.search()), asked.statistics(), budget, ahead);
+                        })
                 .thenApply(
                         found -> new IndexerMessages.Searched(found, workers.loadOf(asker.token()), lagMillis.get()));
     }

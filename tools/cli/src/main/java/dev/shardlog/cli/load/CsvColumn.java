@@ -167,7 +167,7 @@ final class CsvColumn {
     void write(String cell, JsonGenerator out) {
         Type type = switch (mapped) {
             case null -> type();
-            case TEXT, KEYWORD, DATE, OBJECT -> Type.TEXT;
+            case TEXT, COMPLETION, KEYWORD, DATE, OBJECT -> Type.TEXT;
             case BOOLEAN, LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT -> type() == Type.TEXT ? typeAlone(cell) : type();
         };
         write(cell, type, out);

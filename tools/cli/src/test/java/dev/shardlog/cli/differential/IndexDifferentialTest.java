@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Declares settings, mappings and templates, and writes by query, in OpenSearch and in shardlog alike. */
@@ -24,13 +26,21 @@ class IndexDifferentialTest {
         }
     }
 
-    @Test
-    void scriptedRequestsAgree(Servers servers) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"indexes.txt", "typing.txt", "platforms.txt"})
+    void scriptedRequestsAgree(String script, Servers servers) throws IOException {
         Twins twins = servers.twins();
-        for (String request : resource("indexes.txt").replace('\'', '"').split("\n(?! )", -1)) {
-            if (!request.isBlank() && !request.startsWith("#")) {
-                String[] parts = request.split(" ", 3);
-                twins.sendTyped(parts[0], parts[1], parts.length > 2 ? parts[2] + "\n" : "");
+        for (String request : resource(script).replace('\'', '"').split("\n(?! )", -1)) {
+            String[] parts = (request + " ").split(" ", 3);
+            if (request.startsWith("REFUSED ")) {
+                assertThat(twins.theirs.send("POST", parts[1], parts[2]).status())
+                        .as(request)
+                        .isEqualTo(200);
+                assertThat(twins.ours.send("POST", parts[1], parts[2]).status())
+                        .as(request)
+                        .isEqualTo(400);
+            } else if (!request.isBlank() && !request.startsWith("#")) {
+                twins.sendTyped(parts[0], parts[1], parts[2].isBlank() ? "" : parts[2].strip() + "\n");
             }
         }
         twins.assertAgreed();

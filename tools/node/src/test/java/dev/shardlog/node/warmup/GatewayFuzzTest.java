@@ -56,7 +56,7 @@ import tools.jackson.databind.json.JsonMapper;
 class GatewayFuzzTest {
     private static final int SHARDS = 2;
     private static final int ROUNDS = 150;
-    private static final List<String> INDEXES = List.of("declared", "dynamic", "short-lived");
+    private static final List<String> INDEXES = List.of("declared", "detailed", "dynamic", "short-lived");
     private static final JsonMapper JSON = Codecs.mapper().build();
 
     private final Map<String, SimNode> indexers = new HashMap<>();
@@ -80,6 +80,11 @@ class GatewayFuzzTest {
         send("PUT /declared", """
                 {"mappings":{"properties":{"n":{"type":"integer"},"price":{"type":"float"},"c":{"type":"date"},
                 "t":{"type":"keyword"},"b":{"type":"text","index":false}}}}""");
+        send("PUT /detailed", """
+                {"settings":{"mapping.ignore_malformed":true},"mappings":{"_source":{"excludes":"n"},"properties":{
+                "a":{"type":"completion"},"c":{"type":"completion","contexts":{"name":"k","path":"t"}},"b":{"type":"search_as_you_type"},
+                "n":{"type":"integer","null_value":0,"store":true},"price":{"type":"date"},
+                "t":{"type":"keyword","null_value":"none","fields":{"hint":{"type":"completion","analyzer":"english"}}}}}}""");
         rounds();
         startIndexer("indexer-2", 16 << 10);
         assertReplicasAgree();

@@ -1,0 +1,57 @@
+package dev.shardlog.documents.mapping;
+
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Values;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * How a few fields read their values. The names of its components are stored.
+ *
+ * @param nullValue what a null is indexed as
+ * @param ignoresMalformed whether a number or a date that does not fit is left out; null to do as the index's settings say
+ * @param shingles null unless it is a {@code search_as_you_type}, or one of the multi-fields that such a field gets
+ * @param stored whether {@code stored_fields} shows it. Its values are read from the source
+ */
+public record ValueOptions(
+        @Nullable String nullValue,
+        @Nullable Boolean ignoresMalformed,
+        @Nullable Shingles shingles,
+        @Nullable Completion completion,
+        boolean stored) {
+    static final ValueOptions NONE = new ValueOptions(null, null, null, null, false);
+
+    static ValueOptions parse(String type, JsonNode json) {
+        return new ValueOptions(
+                json.hasNonNull("null_value") ? Json.scalar("null_value", json.get("null_value")) : null,
+                json.has("ignore_malformed") ? Json.flag(json, "ignore_malformed", false) : null,
+                type.equals(Shingles.TYPE) ? Shingles.parse(json) : null,
+                type.equals(FieldType.COMPLETION.label()) ? Completion.parse(json) : null,
+                Json.flag(json, "store", false));
+    }
+
+    void render(FieldType type, ObjectNode json) {
+        if (nullValue != null) {
+            switch (type) {
+                case BOOLEAN -> json.put("null_value", Values.truth("null_value", nullValue));
+                case DOUBLE, FLOAT -> json.put("null_value", Double.parseDouble(nullValue));
+                case KEYWORD, DATE -> json.put("null_value", nullValue);
+                default -> json.put("null_value", Values.number("null_value", type, nullValue));
+            }
+        }
+        if (ignoresMalformed != null) {
+            json.put("ignore_malformed", ignoresMalformed);
+        }
+        if (stored) {
+            json.put("store", true);
+        }
+        if (shingles != null) {
+            json.put("type", Shingles.TYPE).put("doc_values", false).put("max_shingle_size", shingles.words());
+        }
+        if (completion != null) {
+            completion.render(json);
+        }
+    }
+}

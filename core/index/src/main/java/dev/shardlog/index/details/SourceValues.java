@@ -1,0 +1,74 @@
+package dev.shardlog.index.details;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.index.hits.TopHits;
+import dev.shardlog.index.matching.Budget;
+import dev.shardlog.index.store.Analyzers;
+import dev.shardlog.query.hits.SourceField;
+import dev.shardlog.query.model.SearchMemory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Shows a search's {@code fields}. */
+record SourceValues(List<SourceField> fields, Budget budget) implements Detail {
+    private static final int BYTES_PER_VALUE = 64;
+
+    @Override
+    public void add(List<TopHits.Candidate> hits, List<ObjectNode> into) throws IOException {
+        for (int i = 0; i < hits.size(); i++) {
+            byte[] source = hits.get(i)
+                    .segment()
+                    .leaf()
+                    .documents()
+                    .read(hits.get(i).doc())
+                    .source();
+            long parsedBytes = SearchMemory.parsedBytes(source);
+            budget.borrow(parsedBytes);
+            budget.spendOnDetails(source.length + fields.size());
+            Map<String, List<JsonNode>> values = new HashMap<>();
+            fields.forEach(field -> values.put(field.sourcePath(), new ArrayList<>()));
+            gather("", Json.read(source), values);
+            for (SourceField field : fields) {
+                // Doc values of the same field stand.
+                if (!into.get(i).path("fields").has(field.path())) {
+                    show(field, values, into.get(i));
+                }
+            }
+            budget.borrow(-parsedBytes);
+        }
+    }
+
+    private void show(SourceField field, Map<String, List<JsonNode>> values, ObjectNode hit) {
+        for (JsonNode value : requireNonNull(values.get(field.sourcePath()))) {
+            budget.spendOnDetails(BYTES_PER_VALUE);
+            JsonNode shown = field.render(value);
+            if (shown != null) {
+                budget.keep(BYTES_PER_VALUE + 2L * shown.toString().length());
+                ArrayNode list = hit.withObjectProperty("fields").withArrayProperty(field.path());
+                list.add(
+                        field.normalizer() == null
+                                ? shown
+                                : list.stringNode(Analyzers.normalize(field.normalizer(), shown.asString())));
+            }
+        }
+    }
+
+    /** Adds what lies at each of the map's paths, with arrays taken apart. */
+    static void gather(String path, JsonNode json, Map<String, List<JsonNode>> values) {
+        if (json.isArray()) {
+            json.forEach(element -> gather(path, element, values));
+        } else if (values.containsKey(path)) {
+            values.get(path).add(json);
+        } else {
+            json.forEachEntry((name, member) -> gather(path.isEmpty() ? name : path + "." + name, member, values));
+        }
+    }
+}

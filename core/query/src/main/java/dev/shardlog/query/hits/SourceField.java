@@ -1,0 +1,112 @@
+package dev.shardlog.query.hits;
+
+import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.DateFormat;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Unsupported;
+import dev.shardlog.documents.values.Values;
+import dev.shardlog.query.queries.QueryParser;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/**
+ * One of a search's {@code fields}: values from the source, as their field has read them.
+ *
+ * @param sourcePath where they lie: at the field, or at its parent
+ * @param ignoreAbove longer keywords are left out
+ * @param scale that of a {@code scaled_float}, or 0
+ * @param stored how the source spells dates
+ * @param shown how the reply does
+ */
+public record SourceField(
+        String path,
+        String sourcePath,
+        FieldType type,
+        int ignoreAbove,
+        @Nullable Analysis normalizer,
+        @Nullable String nullValue,
+        double scale,
+        DateFormat stored,
+        DateFormat shown) {
+    private static final int MAX_FIELDS = 1000;
+
+    /** Those of a search's {@code fields}, and of its {@code stored_fields} that have {@code store}. */
+    static List<SourceField> parse(QueryParser parser, JsonNode search) {
+        List<JsonNode> listed = new ArrayList<>(Json.elements(search.path("fields")));
+        for (String pattern : Json.scalars("stored_fields", search.path("stored_fields"))) {
+            parser.pathsOf(pattern).stream()
+                    .filter(path -> {
+                        Field field = parser.mapping().searchable(path);
+                        return field != null && field.options().values().stored();
+                    })
+                    .forEach(path -> listed.add(JsonNodeFactory.instance.stringNode(path)));
+        }
+        Mapping mapping = parser.mapping();
+        Map<String, SourceField> fields = new LinkedHashMap<>();
+        for (JsonNode element : listed) {
+            JsonNode options = Json.longForm(element, "field");
+            Json.allow("fields", options, "field", "format");
+            for (String path : parser.pathsOf(Json.scalar("field", options.path("field")))) {
+                Field field = mapping.searchable(path);
+                if (field == null || field.type() == FieldType.OBJECT || fields.containsKey(path)) {
+                    continue;
+                }
+                if (options.hasNonNull("format") && field.type() != FieldType.DATE) {
+                    Unsupported.refuse("[format] is not supported in [fields] for [" + path + "], which is no date");
+                }
+                fields.put(
+                        path,
+                        new SourceField(
+                                path,
+                                mapping.fields().containsKey(path) ? path : Mapping.parentOf(path),
+                                field.type(),
+                                field.ignoreAbove(),
+                                mapping.normalizerOf(field),
+                                field.options().values().nullValue(),
+                                field.options().scale(),
+                                field.dateFormat(),
+                                options.hasNonNull("format") ? DateFormat.parse(options) : field.dateFormat()));
+                if (fields.size() > MAX_FIELDS) {
+                    throw Failure.invalid("[fields] may stand for at most " + MAX_FIELDS + " fields");
+                }
+            }
+        }
+        return List.copyOf(fields.values());
+    }
+
+    /** Words a value of the source. Null if the field has left it out. A keyword has yet to be normalised. */
+    public @Nullable JsonNode render(JsonNode value) {
+        JsonNodeFactory nodes = JsonNodeFactory.instance;
+        if (value.isObject()) {
+            return type == FieldType.COMPLETION ? value : null;
+        }
+        String text = value.isNull() ? nullValue : value.asString();
+        if (text == null || text.length() > ignoreAbove) {
+            return null;
+        }
+        try {
+            return switch (type) {
+                case OBJECT, TEXT, KEYWORD, COMPLETION -> nodes.stringNode(text);
+                case BOOLEAN -> nodes.booleanNode(Values.truth(path, text));
+                case LONG, INTEGER, SHORT, BYTE -> nodes.numberNode(Values.number(path, type, text));
+                case FLOAT -> nodes.numberNode((float) Values.real(Values.number(path, type, text)));
+                case DOUBLE -> {
+                    double real = Values.real(Values.number(path, type, text));
+                    yield nodes.numberNode(scale == 0 ? real : Math.round(real * scale) / scale);
+                }
+                case DATE -> nodes.stringNode(shown.printer().apply(stored.millis(path, text, false)));
+            };
+        } catch (Failure ignoredWhenIndexed) {
+            return null;
+        }
+    }
+}
