@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-loglet</artifactId>
     </dependency>
     <dependency>
