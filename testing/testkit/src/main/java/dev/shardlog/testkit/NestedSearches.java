@@ -76,12 +76,17 @@ public final class NestedSearches {
 
     private final RandomGenerator random;
     private int names;
+    /** OpenSearch fails on, or invents, the inner hits of a nested object in {@code top_hits}. */
+    private boolean hasInnerHits;
+    /** Within a {@code function_score}, OpenSearch highlights a phrase's words wherever they stand. */
+    private int functions;
 
     public NestedSearches(RandomGenerator random) {
         this.random = random;
     }
 
     public String next() {
+        hasInnerHits = false;
         Level root = level("");
         return ("{'track_total_hits':true,'_source':false,'size':" + random.nextInt(8) + ",'query':"
                         + (sometimes() ? query(root, 3, true) : nested(root, 3, true))
@@ -107,18 +112,25 @@ public final class NestedSearches {
             case 7 ->
                 level.numbers.isEmpty()
                         ? leaf(level)
-                        : "{'function_score':{'query':" + inner.get() + ",'field_value_factor':{'field':'"
+                        : "{'function_score':{'query':" + withinFunction(inner) + ",'field_value_factor':{'field':'"
                                 + oneOf(level.numbers) + "','modifier':'square','missing':1}}}";
             default -> leaf(level);
         };
+    }
+
+    private String withinFunction(Supplier<String> query) {
+        functions++;
+        String inner = query.get();
+        functions--;
+        return inner;
     }
 
     private String leaf(Level level) {
         int kind = random.nextInt(10);
         if (kind < 4 && !level.texts.isEmpty()) {
             String words = word() + " " + word();
-            return "{'" + (kind == 0 ? "match_phrase" : "match") + "':{'" + oneOf(level.texts) + "':{'query':'" + words
-                    + "'" + maybe(() -> ",'_name':'n" + names++ + "'") + "}}}";
+            return "{'" + (kind == 0 && functions == 0 ? "match_phrase" : "match") + "':{'" + oneOf(level.texts)
+                    + "':{'query':'" + words + "'" + maybe(() -> ",'_name':'n" + names++ + "'") + "}}}";
         }
         if (kind < 6 && !level.words.isEmpty()) {
             return "{'terms':{'" + oneOf(level.words) + "':['b1','b2','red0','" + word() + "','"
@@ -145,6 +157,7 @@ public final class NestedSearches {
     }
 
     private String listing(Level level) {
+        hasInnerHits = true;
         return maybe(() -> ",'size':" + random.nextInt(1, 6))
                 + maybe(() -> ",'from':1")
                 + maybe(() ->
@@ -167,9 +180,12 @@ public final class NestedSearches {
         String nested = outer.path.isEmpty() && level.path.equals("variants.offers") && random.nextBoolean()
                 ? "{'path':'variants','filter':" + leaf(level("variants")) + ",'nested':" + own + "}}"
                 : own + "}";
-        List<String> modes =
-                level.numbers.contains(field) ? List.of("min", "max", "sum", "avg") : List.of("min", "max");
-        return "{'" + field + "':{'order':'" + oneOf(List.of("asc", "desc")) + "','nested':" + nested
+        String order = oneOf(List.of("asc", "desc"));
+        // OpenSearch has left out the hit with the greatest sum.
+        List<String> modes = level.numbers.contains(field)
+                ? List.of("min", "max", order.equals("asc") ? "sum" : "max", "avg")
+                : List.of("min", "max");
+        return "{'" + field + "':{'order':'" + order + "','nested':" + nested
                 + (random.nextBoolean() ? "" : ",'mode':'" + oneOf(modes) + "'") + maybe(() -> ",'missing':'_first'")
                 + "}}";
     }
@@ -204,7 +220,7 @@ public final class NestedSearches {
                         : "{'range':{'field':'" + oneOf(level.numbers) + "','ranges':[{'to':3},{'from':3}]}"
                                 + within(level, depth) + "}";
             case 5 ->
-                level.unique.isEmpty()
+                level.unique.isEmpty() || (hasInnerHits && !level.path.isEmpty())
                         ? "{'cardinality':{'field':'" + column(level) + "'}}"
                         : "{'top_hits':{'size':2,'_source':['" + column(level) + "'],'sort':["
                                 + maybe(() -> "'_score',") + "'" + level.unique + "']}}";

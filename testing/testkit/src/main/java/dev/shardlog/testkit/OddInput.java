@@ -135,6 +135,20 @@ public final class OddInput {
         return object(() -> value(1));
     }
 
+    /** The doc of a write of one nested object. */
+    public String nested(String values) {
+        return random.nextInt(30) == 0
+                ? document()
+                : "{\"path\":" + (random.nextInt(4) == 0 ? name() : "\"a\"") + ",\"key\":{"
+                        + (random.nextInt(4) == 0 ? name() + ":" + scalar() : "\"k\":" + random.nextInt(2))
+                        + "},\"values\":" + values + "}";
+    }
+
+    /** A document with objects at the path {@code a}, for {@link #nested} to find. */
+    public String parent() {
+        return "{\"a\":[{\"k\":0,\"b\":" + several(this::document, "[", "]") + "}," + document() + ",{\"k\":1}]}";
+    }
+
     public String amounts() {
         return object(this::number);
     }
@@ -187,6 +201,9 @@ public final class OddInput {
                 "{'simple_query_string':{'query':V,'fields':[F]}}",
                 "{'wrapper':{'query':V}}",
                 "{'fuzzy':{F:V}}",
+                "{'nested':{'path':'a','query':{'bool':{'must_not':{'term':{F:V}}}},'inner_hits':{'sort':{F:{'unmapped_type':'long'}}}}}",
+                "{'nested':{'path':F,'query':{'match_all':{}},'score_mode':'sum','inner_hits':{'name':V,'_source':F}}}",
+                "{'nested':{'path':'a.b','query':{'match_all':{}},'inner_hits':{'explain':true,'highlight':{'fields':{'*':{}},'no_match_size':2}}}}",
                 "{'range':{F:{'gte':V,'time_zone':'Asia/Tokyo'}}}",
                 "{'range':{F:{'lt':'2027','format':V}}}",
                 "{'function_score':{'field_value_factor':{'field':F,'missing':V,'modifier':'square'}}}",
@@ -215,6 +232,9 @@ public final class OddInput {
                 "'aggs':{'x':{'date_histogram':{'field':F,'calendar_interval':'year','min_doc_count':1,'missing':V}}}",
                 "'aggs':{'x':{'date_histogram':{'field':F,'fixed_interval':'9d','time_zone':'CET','extended_bounds':{'min':V}}}}",
                 "'sort':{F:'desc'}",
+                "'sort':{F:{'mode':'avg','nested':{'path':'a','filter':{'match':{F:V}}}}}",
+                "'aggs':{'x':{'nested':{'path':F},'aggs':{'y':{'top_hits':{}},'z':{'reverse_nested':{}}}}}",
+                "'aggs':{'x':{'nested':{'path':'a.b'},'aggs':{'y':{'terms':{'field':F},'aggs':{'z':{'reverse_nested':{'path':'a'},'aggs':{'t':{'top_hits':{}}}}}}}}}",
                 "'sort':{F:{'missing':V}}",
                 "'sort':[F],'search_after':[V]",
                 "'aggs':{F:{'terms':{'field':F}}}",

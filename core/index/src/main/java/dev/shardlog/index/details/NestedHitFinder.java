@@ -139,6 +139,10 @@ final class NestedHitFinder implements Detail {
         // The fetcher has counted these hits.
         HitWriter writer = new HitWriter(bytes -> {});
         hits.forEach(hit -> writer.add(listed, Names.nameOf(index), hit, page, asked.fetch()));
+        if (!page.sort().isEmpty()) {
+            // As in OpenSearch, a score then shows only among the sort values.
+            listed.forEach(hit -> ((ObjectNode) hit).putNull("_score"));
+        }
         budget.keep(LIST_BYTES + 2L * asked.name().length() + 2L * index.length() * hits.size());
         return new RawValue(new String(writer.write(json), UTF_8));
     }

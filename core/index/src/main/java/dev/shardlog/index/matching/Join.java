@@ -54,7 +54,7 @@ public final class Join {
                 : new Join(
                         parents,
                         children,
-                        parents.cached(
+                        parents.kept(
                                 new CacheKey(countField),
                                 () -> load(parents.reader(), countField, children.reader(), field),
                                 Links::bytes));

@@ -1,5 +1,7 @@
 package dev.shardlog.index.matching;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.index.columns.BuiltValues;
 import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.columns.ColumnReader;
@@ -8,7 +10,9 @@ import dev.shardlog.index.columns.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.apache.lucene.index.FieldInfo;
@@ -42,6 +46,9 @@ public final class SearchedSegment {
     private final int place;
     private final SearchedSegment root;
     private final String path;
+    /** Of the root alone. See {@link #kept}. */
+    private @Nullable Map<Object, Object> kept;
+
     private final SegmentCache cache;
     private final SegmentCache.Slot slot;
 
@@ -106,6 +113,19 @@ public final class SearchedSegment {
     /** Only for what follows from the segment as it was built. */
     public <T> T cached(Object key, IOSupplier<T> loader, ToLongFunction<T> bytes) throws IOException {
         return cache.get(slot, key, loader, bytes);
+    }
+
+    /** Like {@link #cached}, but a search loads it only once, even if the cache has no room for it. */
+    @SuppressWarnings("unchecked")
+    <T> T kept(Object key, IOSupplier<T> loader, ToLongFunction<T> bytes) throws IOException {
+        synchronized (root) {
+            root.kept = root.kept != null ? root.kept : new HashMap<>();
+            Map<Object, Object> known = root.kept;
+            if (!known.containsKey(key)) {
+                known.put(key, cached(key, loader, bytes));
+            }
+            return (T) requireNonNull(known.get(key));
+        }
     }
 
     /** As it was built. See {@link #changed}. */

@@ -39,6 +39,7 @@ public record NestedHits(
             throw Failure.invalid("the [name] of [inner_hits] may have at most " + MAX_NAME_CHARS + " characters");
         }
         Paging page = Paging.parseList("inner_hits", List.of(parser.mapping()), options);
+        FetchOptions asked = FetchOptions.parse(options, page);
         return parser.within(
                 level,
                 () -> new NestedHits(
@@ -46,7 +47,7 @@ public record NestedHits(
                         level.path(),
                         listing.query(),
                         page,
-                        FetchOptions.parse(options, page).between(0, page.top()),
+                        new FetchOptions(asked.source(), true, asked.withVersion(), asked.withSeqNo(), 0, page.top()),
                         HitDetails.ofList(parser, options, null),
                         Nested.sortFilters(parser, page.nestedSorts().toList())));
     }

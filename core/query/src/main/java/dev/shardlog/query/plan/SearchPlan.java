@@ -76,7 +76,10 @@ public record SearchPlan(
         if (queries.has(MIN_SCORE)) {
             query = FunctionScore.atLeast(query, (float) Json.number(queries, MIN_SCORE, 0));
         }
-        Query postFilter = queries.has(POST_FILTER) ? parser.parse(queries.get(POST_FILTER)) : null;
+        QueryParser.Level after = new QueryParser.Level("");
+        Query postFilter =
+                queries.has(POST_FILTER) ? parser.within(after, () -> parser.parse(queries.get(POST_FILTER))) : null;
+        parser.level().addPostFilter(after);
         List<HitDetails> details = HitDetails.parse(parser, queries, Json.elements(queries.path(HIT_LISTS)));
         return new Search.Scope(
                 index,

@@ -2,7 +2,9 @@ package dev.shardlog.query.queries;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.NestedObjects;
 import dev.shardlog.runtime.Failure;
@@ -39,7 +41,8 @@ public record Nested(String path, Query query, Scoring scoring) implements Query
         if (!options.has("query")) {
             throw Failure.invalid("[nested] needs a [query]");
         }
-        if (!parser.mapping().fields().containsKey(path) && Json.flag(options, "ignore_unmapped", false)) {
+        Field field = parser.mapping().fields().get(path);
+        if ((field == null || field.type() != FieldType.OBJECT) && Json.flag(options, "ignore_unmapped", false)) {
             return new MatchNone();
         }
         checkPath(parser.mapping(), path, parser.level().path());

@@ -42,6 +42,17 @@ public final class QueryParser {
             return new Level(path, named, new ArrayList<>());
         }
 
+        /** As in OpenSearch, the names in a {@code post_filter} count for all inner hits too. */
+        public void addPostFilter(Level filter) {
+            filter.innerHits.forEach(this::add);
+            addNames(filter.named);
+        }
+
+        private void addNames(Map<String, Query> more) {
+            named.putAll(more);
+            innerHits.forEach(list -> list.level().addNames(more));
+        }
+
         void add(Nested.Listing list) {
             if (innerHits.stream().anyMatch(other -> other.name().equals(list.name()))) {
                 throw Failure.invalid("two [inner_hits] have the name [" + list.name() + "]");

@@ -3,6 +3,7 @@ package dev.shardlog.bench.load;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.scenario.SearchKind;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The products that a run writes and searches, numbered from 0. Any thread may call. */
 public interface Catalog {
@@ -13,7 +14,8 @@ public interface Catalog {
         boolean tagged = queries != null && queries.mix().shop() > 0;
         return spec == null
                 ? new MadeUpCatalog(scenario.seed())
-                : new RetailCatalog(scenario.seed(), scenario.keys().count(), spec.sameTextFraction(), tagged);
+                : new RetailCatalog(
+                        scenario.seed(), scenario.keys().count(), spec.sameTextFraction(), tagged, spec.variants());
     }
 
     /** There is a product for every number below this. */
@@ -32,6 +34,11 @@ public interface Catalog {
 
     /** What an {@code add} adds to the stock. */
     int stockChange(int product, RandomGenerator random);
+
+    /** The key of one of a product's nested {@code variants}, as JSON. Null if products have none. */
+    default @Nullable String variantOf(int product, RandomGenerator random) {
+        return null;
+    }
 
     /** Whether its words and searches are plain enough for the tool to judge their answers. */
     default boolean isGenerated() {

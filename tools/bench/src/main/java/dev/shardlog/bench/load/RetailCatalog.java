@@ -1,6 +1,7 @@
 package dev.shardlog.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.scenario.SearchKind;
@@ -14,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A large shop's products and searches, with the distributions that the manual's page on scenarios lists.
@@ -34,6 +36,9 @@ final class RetailCatalog implements Catalog {
             "categories": {"terms": {"field": "category", "size": 10}}, \
             "prices": {"histogram": {"field": "price", "interval": 10}}%s}""";
     private static final String TAGS_FIELD = ", \"tags\": {\"type\": \"keyword\"}";
+    private static final String VARIANTS_FIELD = """
+            , "variants": {"type": "nested", "properties": {
+              "sku": {"type": "keyword"}, "price": {"type": "double"}, "stock": {"type": "long"}}}""";
     private static final String TAGS_FACET = ", \"tags\": {\"terms\": {\"field\": \"tags\", \"size\": 10}}";
 
     private static final String PLAIN_FACETS = FACETS.formatted("");
@@ -63,6 +68,8 @@ final class RetailCatalog implements Catalog {
     private static final byte[] DESCRIPTION = bytes("\",\"description\":\"");
     private static final byte[] STOCK = bytes("\",\"stock\":");
     private static final byte[] TAG_LIST = bytes(",\"tags\":[");
+    private static final byte[] VARIANT_LIST = bytes(",\"variants\":[");
+    private static final byte[] SKU = bytes("{\"sku\":\"v");
     private static final byte[] PRICE = bytes("\"price\":");
     private static final byte[] PRICED_AT = bytes(",\"priced_at\":\"2026-");
     private static final byte[] AVAILABILITY = bytes("Z\",\"availability\":\"");
@@ -74,10 +81,12 @@ final class RetailCatalog implements Catalog {
     private final long seed;
     private final double sameTextFraction;
     private final boolean tagged;
+    private final Scenario.@Nullable Variants variants;
     private final AtomicIntegerArray states;
 
     /** @param tagged whether products have the {@code tags} that only {@link SearchKind#SHOP} counts */
-    RetailCatalog(long seed, int keys, double sameTextFraction, boolean tagged) {
+    RetailCatalog(long seed, int keys, double sameTextFraction, boolean tagged, Scenario.@Nullable Variants variants) {
+        this.variants = variants;
         this.tagged = tagged;
         this.seed = seed;
         this.sameTextFraction = sameTextFraction;
@@ -96,7 +105,8 @@ final class RetailCatalog implements Catalog {
 
     @Override
     public String mappings() {
-        return "{\"properties\": {" + FIELDS + (tagged ? TAGS_FIELD : "") + "}}";
+        return "{\"properties\": {" + FIELDS + (tagged ? TAGS_FIELD : "") + (variants == null ? "" : VARIANTS_FIELD)
+                + "}}";
     }
 
     @Override
@@ -109,17 +119,27 @@ final class RetailCatalog implements Catalog {
         if (tagged) {
             tags(fields, edition);
         }
+        if (variants != null) {
+            variants(fields, variantsOf(product), random);
+        }
         return offer(fields.raw(','), random).raw('"').raw('}').finish();
     }
 
     @Override
     public byte[] priceChange(int product, int bytes, RandomGenerator random) {
+        if (variants != null) {
+            return new Fields(bytes).raw('{').raw(PRICE).price(cents(random)).pad();
+        }
         return offer(new Fields(bytes).raw('{'), random).raw(NOTE).fill(random);
     }
 
     @Override
     public int stockChange(int product, RandomGenerator random) {
         int sold = random.nextInt(1, 4);
+        // Variants have no ring of levels, so as much comes back as is sold.
+        if (variants != null) {
+            return random.nextBoolean() ? sold : -sold;
+        }
         int before = states.getAndUpdate(product, old -> old + change(old, sold));
         return change(before, sold);
     }
@@ -130,10 +150,46 @@ final class RetailCatalog implements Catalog {
             case TEXT -> match(random);
             case FACETS -> match(random) + PLAIN_FACETS;
             case SHOP -> inTextsAndStock(random) + SHOP_FACETS;
-            case FILTER -> filter(inCategory(random), IN_STOCK, priced(random));
-            case SORTED -> filter(inCategory(random), IN_STOCK) + ", \"sort\": [{\"price\": \"asc\"}]";
+            case FILTER -> filter(inCategory(random), ofOneVariant(IN_STOCK, priced(random)));
+            case SORTED ->
+                filter(inCategory(random), ofOneVariant(IN_STOCK))
+                        + (variants == null
+                                ? ", \"sort\": [{\"price\": \"asc\"}]"
+                                : ", \"sort\": [{\"variants.price\": {\"order\": \"asc\", \"nested\": {\"path\": \"variants\"}}}]");
         };
         return "{\"size\": 20, \"track_total_hits\": true, \"query\": " + request + "}";
+    }
+
+    @Override
+    public @Nullable String variantOf(int product, RandomGenerator random) {
+        return variants == null ? null : "{\"sku\":\"v" + random.nextInt(variantsOf(product)) + "\"}";
+    }
+
+    /** It never changes, so that no write names a variant that is gone. */
+    private int variantsOf(int product) {
+        Scenario.Variants spec = requireNonNull(variants);
+        return lognormal(spec.median(), spec.sigma(), 1, spec.max(), new SplittableRandom(Hashes.mix(~seed, product)));
+    }
+
+    private static void variants(Fields fields, int count, RandomGenerator random) {
+        fields.raw(VARIANT_LIST);
+        for (int variant = 0; variant < count; variant++) {
+            (variant == 0 ? fields : fields.raw(','))
+                    .raw(SKU)
+                    .number(variant)
+                    .raw(STOCK)
+                    .number(LOWEST_STOCK + random.nextInt(STOCK_LEVELS));
+            fields.raw(',').raw(PRICE).price(cents(random)).raw('}');
+        }
+        fields.raw(']');
+    }
+
+    /** Filters by ranges, which one variant has to pass if products have any. */
+    private String ofOneVariant(String... ranges) {
+        return variants == null
+                ? String.join(", ", ranges)
+                : "{\"nested\": {\"path\": \"variants\", \"query\": "
+                        + filter(ranges).replace("{\"range\": {\"", "{\"range\": {\"variants.") + "}}";
     }
 
     private static int change(int state, int sold) {
@@ -183,10 +239,10 @@ final class RetailCatalog implements Catalog {
         return "{\"match\": {\"title\": \"" + sought(random) + "\"}}";
     }
 
-    private static String inTextsAndStock(RandomGenerator random) {
+    private String inTextsAndStock(RandomGenerator random) {
         return """
                 {"bool": {"must": {"multi_match": {"query": "%s", "fields": ["title^3", "description"], \
-                "minimum_should_match": "75%%"}}, "filter": [%s]}}""".formatted(sought(random), IN_STOCK);
+                "minimum_should_match": "75%%"}}, "filter": [%s]}}""".formatted(sought(random), ofOneVariant(IN_STOCK));
     }
 
     private static String sought(RandomGenerator random) {

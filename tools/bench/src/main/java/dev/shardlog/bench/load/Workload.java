@@ -138,6 +138,13 @@ public final class Workload {
             case DROP, CLAIM, SET_NESTED, ADD_NESTED ->
                 throw new IllegalStateException(op + " is no part of a workload");
         };
+        String variant = op == Op.SET || op == Op.ADD ? catalog.variantOf(product, random) : null;
+        if (variant != null) {
+            String values = new String(write.doc(), UTF_8);
+            write = op == Op.SET
+                    ? Write.setNested(index, id, "variants", variant, values)
+                    : Write.addNested(index, id, "variants", variant, values);
+        }
         return new Drawn(shard, write);
     }
 

@@ -130,8 +130,18 @@ public record Scenario(
         }
     }
 
+    /** A lognormal number of nested variants for each product. */
+    public record Variants(double median, double sigma, int max) {
+        public Variants {
+            Rules.that(
+                    median >= 1 && median <= max && max <= 1000, "median must be from 1 to max, and max at most 1000");
+            Rules.notNegative(sigma, "sigma");
+        }
+    }
+
     /** The retail catalog. {@code sameTextFraction} of its upserts change only what a set or an add could. */
-    public record Products(String kind, double sameTextFraction) {
+    public record Products(
+            String kind, double sameTextFraction, @Nullable Variants variants) {
         public Products {
             Rules.that("retail".equals(kind), "kind must be retail");
             Rules.fraction(sameTextFraction, "same_text_fraction");

@@ -1,7 +1,13 @@
 package dev.shardlog.bench.verdict;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.runtime.Codecs;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.LongStream;
 import tools.jackson.core.JsonParser;
@@ -23,6 +29,10 @@ public final class HashedDocument {
     /** The one field whose values are kept apart, for a facet to count. */
     static final String TAGS = "tags";
 
+    /** The one nested field, whose objects have a {@code sku} as their key. */
+    static final String VARIANTS = "variants";
+
+    private static final String SKU = "sku";
     private static final long[] NO_TAGS = {};
 
     private static final int KEYWORD_CHARS = 24;
@@ -31,6 +41,7 @@ public final class HashedDocument {
     private long[] fields = new long[0];
     private long textBits;
     private long[] tags = NO_TAGS;
+    private List<HashedDocument> variants = List.of();
 
     private HashedDocument() {}
 
@@ -79,6 +90,12 @@ public final class HashedDocument {
             } else if (token == JsonToken.START_ARRAY && name.equals(TAGS)) {
                 document.tags = elements(parser);
                 document.put(name.hashCode(), hash(document.tags));
+            } else if (token == JsonToken.START_ARRAY && name.equals(VARIANTS)) {
+                document.variants = new ArrayList<>(0);
+                while (parser.nextToken() == JsonToken.START_OBJECT) {
+                    document.variants.add(read(parser, NO_BITS));
+                }
+                document.hashVariants();
             } else {
                 document.put(name.hashCode(), value(parser));
             }
@@ -106,6 +123,47 @@ public final class HashedDocument {
         for (int i = 0; i < changes.fields.length; i += 2) {
             put(changes.fields[i], changes.fields[i + 1]);
         }
+    }
+
+    /** Reads a write of one variant as the values for it, with its key as their only variant. */
+    static HashedDocument parseVariantChange(byte[] json) {
+        try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json)) {
+            Map<String, HashedDocument> parts = new HashMap<>();
+            parser.nextToken();
+            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                if (parser.nextToken() == JsonToken.START_OBJECT) {
+                    parts.put(name, read(parser, NO_BITS));
+                }
+            }
+            HashedDocument values = requireNonNull(parts.get("values"));
+            values.variants = List.of(requireNonNull(parts.get("key")));
+            return values;
+        }
+    }
+
+    void changeVariant(HashedDocument change, boolean adds) {
+        long sku = change.variants.getFirst().key(SKU);
+        for (HashedDocument variant : variants) {
+            if (variant.key(SKU) == sku) {
+                if (adds) {
+                    variant.add(change);
+                } else {
+                    variant.set(change);
+                }
+                hashVariants();
+                return;
+            }
+        }
+    }
+
+    private void hashVariants() {
+        put(
+                VARIANTS.hashCode(),
+                hash(variants.stream().mapToLong(HashedDocument::fingerprint).toArray()));
+    }
+
+    List<HashedDocument> variants() {
+        return variants;
     }
 
     void add(HashedDocument amounts) {

@@ -14,13 +14,15 @@ import tools.jackson.databind.JsonNode;
  * catalogs send: words to find in texts, filters by terms and ranges, and at most one rising sort.
  */
 public final class Question {
+    private static final String IN_VARIANT = HashedDocument.VARIANTS + ".";
+
     private final JsonNode request;
     private final Set<String> words;
     /** One of these must have {@link #leastWords} of the words. */
     private final List<String> textFields;
 
     private final int leastWords;
-    private final List<Predicate<HashedDocument>> filters = new ArrayList<>();
+    private final List<Predicate<HashedDocument>> filters;
     /** Empty if the best scores come first. */
     private final String sortField;
 
@@ -39,18 +41,29 @@ public final class Question {
         int percent = Integer.parseInt(
                 several.path("minimum_should_match").asString("0%").replace("%", ""));
         leastWords = Math.max(1, words.size() * percent / 100);
-        for (JsonNode clause : request.path("query").path("bool").path("filter")) {
+        filters = filtersOf(request.path("query"));
+        sortField = request.path("sort").path(0).propertyNames().stream()
+                .findFirst()
+                .orElse("");
+    }
+
+    private static List<Predicate<HashedDocument>> filtersOf(JsonNode query) {
+        List<Predicate<HashedDocument>> filters = new ArrayList<>();
+        for (JsonNode clause : query.path("bool").path("filter")) {
             clause.path("term").forEachEntry((field, term) -> {
                 long key = HashedDocument.keyOf(term.asString());
                 filters.add(document -> document.key(field) == key);
             });
             clause.path("range")
-                    .forEachEntry((field, ends) ->
-                            ends.forEachEntry((end, limit) -> filters.add(bound(field, end, limit.asDouble()))));
+                    .forEachEntry((field, ends) -> ends.forEachEntry(
+                            (end, limit) -> filters.add(bound(field.replace(IN_VARIANT, ""), end, limit.asDouble()))));
+            if (clause.has("nested")) {
+                Predicate<HashedDocument> all =
+                        filtersOf(clause.at("/nested/query")).stream().reduce(any -> true, Predicate::and);
+                filters.add(document -> document.variants().stream().anyMatch(all));
+            }
         }
-        sortField = request.path("sort").path(0).propertyNames().stream()
-                .findFirst()
-                .orElse("");
+        return filters;
     }
 
     /** What shows that an answer is wrong, whichever state of the index it came from. */
@@ -161,6 +174,13 @@ public final class Question {
     }
 
     double sortValue(HashedDocument document) {
+        if (sortField.startsWith(IN_VARIANT)) {
+            long name = sortField.substring(IN_VARIANT.length()).hashCode();
+            return document.variants().stream()
+                    .mapToDouble(variant -> variant.number(name))
+                    .min()
+                    .orElse(Double.POSITIVE_INFINITY);
+        }
         return document.number(sortField.hashCode());
     }
 

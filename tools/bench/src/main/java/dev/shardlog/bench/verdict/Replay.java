@@ -66,7 +66,11 @@ public final class Replay {
         for (Seen record : records) {
             Write write = record.write();
             byte[] doc = write.op() == Op.DELETE ? NO_FIELDS : write.doc();
-            steps.add(new Step(record.position(), write.op(), write.id(), HashedDocument.parse(doc, texts)));
+            steps.add(new Step(
+                    record.position(),
+                    write.op(),
+                    write.id(),
+                    write.op().isNested() ? HashedDocument.parseVariantChange(doc) : HashedDocument.parse(doc, texts)));
         }
         synchronized (this) {
             ahead.addAll(steps);
@@ -134,6 +138,10 @@ public final class Replay {
             case CLAIM -> {}
             case SET -> Optional.ofNullable(documents.get(step.id())).ifPresent(old -> old.set(step.doc()));
             case ADD -> Optional.ofNullable(documents.get(step.id())).ifPresent(old -> old.add(step.doc()));
+            case SET_NESTED, ADD_NESTED ->
+                Optional.ofNullable(documents.get(step.id()))
+                        .ifPresent(
+                                old -> old.changeVariant(step.doc(), step.op().adds()));
         }
     }
 

@@ -31,7 +31,7 @@ class RetailCatalogTest {
     private static final Scenario.Size USUAL = new Scenario.Size(1500, 0.6, 200, 65536);
 
     private final RandomGenerator random = new SplittableRandom(1);
-    private final Catalog catalog = new RetailCatalog(1, PRODUCTS, 0.3, false);
+    private final Catalog catalog = new RetailCatalog(1, PRODUCTS, 0.3, false, null);
 
     @ParameterizedTest
     @EnumSource(names = {"TEXT", "FACETS"})
@@ -121,7 +121,7 @@ class RetailCatalogTest {
     @Test
     void productsHaveThreeToEightTagsOnlyForShopQueries() {
         assertThat(products(USUAL, 100)).noneMatch(product -> product.has("tags"));
-        Catalog tagged = new RetailCatalog(1, PRODUCTS, 0.3, true);
+        Catalog tagged = new RetailCatalog(1, PRODUCTS, 0.3, true, null);
         assertThat(IntStream.range(0, 500)
                         .mapToObj(product -> ApiJson.MAPPER.readTree(tagged.document(product, USUAL, random)))
                         .map(product ->

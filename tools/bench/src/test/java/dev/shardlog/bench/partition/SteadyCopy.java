@@ -12,7 +12,6 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Mapping;
-import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.index.files.CheckedFolder;
@@ -75,8 +74,9 @@ final class SteadyCopy {
         Settings settings = new Settings("bench", shards, 1, 60_000, new TreeMap<>(Map.of("indexer-1", Role.INDEXER)));
         ClusterState created = ClusterState.UNCREATED.apply(
                 new Command.Create(settings, List.of(new BackendSpec("brokers", Role.BROKER)), "brokers"));
-        var fields = MappingJson.parse(Json.read(("{\"mappings\":" + mappingsJson + "}").getBytes(UTF_8)));
-        ClusterState mapped = created.apply(mappings.extend(created, SteadyFeed.INDEX, new Declaration(fields)));
+        Declaration declared =
+                Declaration.ofNewIndex(Json.read(("{\"mappings\":" + mappingsJson + "}").getBytes(UTF_8)));
+        ClusterState mapped = created.apply(mappings.extend(created, SteadyFeed.INDEX, declared));
         List<Integer> all = IntStream.range(0, shards).boxed().toList();
         CheckedFolder folder = new CheckedFolder(
                 new DeferringFolder(new DiskFolder(Files.createDirectories(path))),

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /**
  * Starts shardlog or OpenSearch with two copies of every document and an fsync before each answer, and times it with
- * the same requests: {@code Race shardlog|opensearch DOCUMENTS PORT}.
+ * the same requests: {@code Race shardlog|opensearch DOCUMENTS PORT [variants]}.
  */
 public final class Race {
     private Race() {}
@@ -32,7 +32,12 @@ public final class Race {
                     ? "{}"
                     : "{\"number_of_shards\":%d,\"number_of_replicas\":1,\"translog.flush_threshold_size\":\"2gb\"}"
                             .formatted(Integer.getInteger("primaries", 8));
-            new RaceCourse(nodes, documents, Race::serverCpu).run(settings);
+            RaceCourse course = new RaceCourse(nodes, documents, Race::serverCpu);
+            if (arguments.length > 3) {
+                new VariantCourse(course, documents, ours).run(settings);
+            } else {
+                course.run(settings);
+            }
         } finally {
             for (AutoCloseable server : running) {
                 server.close();

@@ -63,7 +63,7 @@ final class RaceCourse {
     }
 
     /** A phase ends when its writes are searchable, so that nothing is left for later. */
-    private void measure(String name, Supplier<Long> phase) {
+    void measure(String name, Supplier<Long> phase) {
         Duration cpuBefore = serverCpu.get();
         long startNs = System.nanoTime();
         long writes = phase.get();
@@ -146,7 +146,7 @@ final class RaceCourse {
     }
 
     /** One request at a time, for a second. */
-    private static Histogram time(Runnable request) {
+    static Histogram time(Runnable request) {
         Histogram waits = new Histogram(2);
         for (long endNs = System.nanoTime() + 1_000_000_000; System.nanoTime() - endNs < 0; ) {
             long startNs = System.nanoTime();
@@ -172,7 +172,7 @@ final class RaceCourse {
         return waits;
     }
 
-    private static void together(BooleanSupplier step) {
+    static void together(BooleanSupplier step) {
         IntStream.range(0, SENDERS)
                 .mapToObj(sender -> CompletableFuture.runAsync(
                         () -> {
@@ -183,7 +183,7 @@ final class RaceCourse {
                 .forEach(CompletableFuture::join);
     }
 
-    private static void print(String name, Histogram waits) {
+    static void print(String name, Histogram waits) {
         System.out.printf(
                 Locale.ROOT,
                 "%s p50 %.1f p99 %.1f ms%n",
@@ -192,7 +192,7 @@ final class RaceCourse {
                 waits.getValueAtPercentile(99) / 1e6);
     }
 
-    private void bulk(int from, int to, IntFunction<String> lines) {
+    void bulk(int from, int to, IntFunction<String> lines) {
         JsonNode answer = send(
                 "POST",
                 "/catalog/_bulk",
@@ -202,15 +202,15 @@ final class RaceCourse {
                 .isFalse();
     }
 
-    private void search(String body) {
+    void search(String body) {
         send("POST", "/catalog/_search", "{\"size\":20," + body + "}");
     }
 
-    private JsonNode send(String method, String path, String body) {
+    JsonNode send(String method, String path, String body) {
         return nodes.get(draw(nodes.size())).succeed(method, path, body);
     }
 
-    private static String action(String op, int id, String more) {
+    static String action(String op, int id, String more) {
         return "{\"" + op + "\":{\"_id\":\"" + id + "\"" + more + "}}\n";
     }
 
@@ -227,7 +227,7 @@ final class RaceCourse {
         return "\"price\":" + draw(50_000) / 100.0 + ",\"stock\":" + draw(100);
     }
 
-    private static String match() {
+    static String match() {
         return "\"query\":{\"match\":{\"title\":\"" + words(2) + "\"}}";
     }
 
@@ -237,7 +237,7 @@ final class RaceCourse {
                 .formatted(draw(CATEGORIES), low, low + 100);
     }
 
-    private static String words(int count) {
+    static String words(int count) {
         StringBuilder text = new StringBuilder();
         for (int word = 0; word < count; word++) {
             text.append(word == 0 ? "w" : " w").append(Integer.toUnsignedString(skewed(WORDS) * 0x9E3779B1, 36));
@@ -246,11 +246,11 @@ final class RaceCourse {
     }
 
     /** About Zipf, with exponent 1. */
-    private static int skewed(int count) {
+    static int skewed(int count) {
         return (int) Math.pow(count + 1, ThreadLocalRandom.current().nextDouble()) - 1;
     }
 
-    private static int draw(int bound) {
+    static int draw(int bound) {
         return ThreadLocalRandom.current().nextInt(bound);
     }
 }

@@ -56,7 +56,7 @@ import tools.jackson.databind.json.JsonMapper;
 class GatewayFuzzTest {
     private static final int SHARDS = 2;
     private static final int ROUNDS = 150;
-    private static final List<String> INDEXES = List.of("declared", "detailed", "dynamic", "short-lived");
+    private static final List<String> INDEXES = List.of("declared", "deep", "detailed", "dynamic", "short-lived");
     private static final JsonMapper JSON = Codecs.mapper().build();
 
     private final Map<String, SimNode> indexers = new HashMap<>();
@@ -85,6 +85,9 @@ class GatewayFuzzTest {
                 "a":{"type":"completion"},"c":{"type":"completion","contexts":{"name":"k","path":"t"}},"b":{"type":"search_as_you_type"},
                 "n":{"type":"integer","null_value":0,"store":true},"price":{"type":"date"},
                 "t":{"type":"keyword","null_value":"none","fields":{"hint":{"type":"completion","analyzer":"english"}}}}}}""");
+        send("PUT /deep", """
+                {"mappings":{"properties":{"a":{"type":"nested","properties":{"k":{"type":"keyword"},
+                "b":{"type":"nested","include_in_root":true}}},"b":{"type":"nested","include_in_parent":true}}}}""");
         rounds();
         startIndexer("indexer-2", 16 << 10);
         assertReplicasAgree();
@@ -134,10 +137,14 @@ class GatewayFuzzTest {
     private void append(String index) {
         String writes = several(
                 () -> {
-                    String op = odd.oneOf(List.of("upsert", "upsert", "set", "set", "add", "add", "delete"));
+                    String op = odd.oneOf(List.of(
+                            "upsert", "upsert", "set", "set", "add", "add", "delete", "set_nested", "add_nested"));
+                    String values = op.startsWith("add")
+                            ? odd.amounts()
+                            : op.equals("upsert") && world.random().nextBoolean() ? odd.parent() : odd.document();
                     String doc = op.equals("delete")
                             ? ""
-                            : ",\"doc\":" + (op.equals("add") ? odd.amounts() : odd.document());
+                            : ",\"doc\":" + (op.endsWith("nested") ? odd.nested(values) : values);
                     return "{\"op\":\"" + op + "\",\"id\":" + odd.id() + doc + "}";
                 },
                 ",");
