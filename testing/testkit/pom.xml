@@ -22,6 +22,10 @@
     </dependency>
     <dependency>
       <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-bucket</artifactId>
     </dependency>
     <dependency>
