@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * other content for a sequence, {@code GONE} after an accepted loss, and a transient one when its patience has run out.
  */
 public final class NamedProducer {
-    /** An attempt lasts for so many of the options' timeouts, so that a large request is not sent again while it is queued. */
-    private static final int ATTEMPT_TIMEOUTS = 4;
-
     private final Loop loop;
     private final Router router;
     private final ProducerOptions options;
@@ -133,10 +130,7 @@ public final class NamedProducer {
     }
 
     private CompletableFuture<Appended> attempt(long sequence, List<Write> writes, long endNs) {
-        long nowNs = loop.nowNs();
-        long deadlineNs = nowNs
-                + Math.min(endNs - nowNs, ATTEMPT_TIMEOUTS * options.timeout().toNanos());
-        return router.append(Numbered.named(holder, sequence, writes, deadlineNs));
+        return router.append(Numbered.named(holder, sequence, writes, endNs));
     }
 
     private CompletableFuture<List<Ack>> persist(

@@ -45,7 +45,7 @@ public final class HttpApi implements AutoCloseable {
 
     /** The paths that take something other than a {@code GET}, and no order. */
     private static final Pattern NO_ORDER = Pattern.compile(
-            "/_(doc|create|update|bulk|append|m?search|mget|count|refresh|rejections)([/?]|$)|/_log/producers([?]|$)");
+            "/_(doc|create|update|bulk|append|m?search|mget|count|refresh|export|rejections)([/?]|$)|/_log/producers([?]|$)");
 
     /**
      * What the copies of an order share.
@@ -306,6 +306,17 @@ public final class HttpApi implements AutoCloseable {
                 + "ms";
         return send(new Call("GET", path, new byte[0], LogPage.MEDIA_TYPE, TIMEOUT.plus(wait), true))
                 .thenApply(LogPage::unpack);
+    }
+
+    /** Opens one view of an index, which has every write acknowledged before this call. */
+    public CompletableFuture<Export> export(String index) {
+        return json("POST", "/" + escape(index) + "/_export", null, Export.class);
+    }
+
+    /** A page of one part of an export, as JSON Lines. Pages are read in turn from 0, and the last is empty. */
+    public CompletableFuture<byte[]> exportPage(String part, int page) {
+        return send(
+                new Call("GET", "/_log/exports/" + escape(part) + "?page=" + page, new byte[0], JSON, TIMEOUT, true));
     }
 
     /** Each replica's digest of a shard, once it has applied every write acknowledged before this call. */

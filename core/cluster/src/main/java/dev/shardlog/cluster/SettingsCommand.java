@@ -16,8 +16,17 @@ public sealed interface SettingsCommand extends Command {
             @Nullable Integer format,
             @Nullable Long retentionMillis,
             @Nullable Integer replicas,
-            @Nullable Integer partitions)
+            @Nullable Integer partitions,
+            @Nullable Boolean changes)
             implements SettingsCommand {
+        public Configure(
+                @Nullable Integer format,
+                @Nullable Long retentionMillis,
+                @Nullable Integer replicas,
+                @Nullable Integer partitions) {
+            this(format, retentionMillis, replicas, partitions, null);
+        }
+
         public Configure(@Nullable Integer format, @Nullable Long retentionMillis) {
             this(format, retentionMillis, null, null);
         }
@@ -30,6 +39,9 @@ public sealed interface SettingsCommand extends Command {
             if (retentionMillis != null && retentionMillis != draft.settings.retentionMillis()) {
                 draft.settings = draft.settings.retaining(retentionMillis);
                 draft.note(0, "set the retention to " + Periods.spell(retentionMillis));
+            }
+            if (changes != null) {
+                ChangeFeed.set(draft, changes);
             }
             if (replicas != null || partitions != null) {
                 arrange(

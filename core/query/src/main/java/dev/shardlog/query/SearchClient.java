@@ -10,7 +10,9 @@ import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.messages.RejectionMessages;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.reads.ChangeClient;
 import dev.shardlog.query.reads.DocumentClient;
+import dev.shardlog.query.reads.ExportClient;
 import dev.shardlog.query.reads.RejectionFinder;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.Refresher;
@@ -94,6 +96,14 @@ public final class SearchClient {
 
     public RejectionFinder rejections() {
         return new RejectionFinder(access, indexers, RejectionMessages.Kind.REJECTIONS);
+    }
+
+    public ExportClient exports() {
+        return new ExportClient(access, indexers);
+    }
+
+    public ChangeClient changes() {
+        return new ChangeClient(access, indexers);
     }
 
     public RejectionFinder doubts() {

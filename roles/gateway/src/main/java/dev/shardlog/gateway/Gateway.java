@@ -37,6 +37,7 @@ import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.jobs.Jobs;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
+import dev.shardlog.gateway.log.MirrorEndpoints;
 import dev.shardlog.gateway.log.ProducerEndpoints;
 import dev.shardlog.gateway.log.RecordEndpoints;
 import dev.shardlog.gateway.log.ShardEndpoints;
@@ -194,6 +195,7 @@ public final class Gateway implements HttpServer.Handler {
                 "PUT /_log/backends/{backend}/_fallback",
                 operators.order(OrderSubjects::backend, plans::exclude));
         routes.add(READ, "GET /_log/shards/{shard}/records", records::read, "from", "limit", "wait");
+        new MirrorEndpoints(loop, metadata, cluster, search).addTo(routes);
         routes.add(READ, "GET /_log/shards/{shard}/_digest", replicas::digest);
         routes.add(READ, "GET /_log/rejections", replicas::rejections, "index", "from", "limit");
         routes.add(READ, "GET /_log/doubts", replicas::doubts, "index", "from", "limit");
@@ -292,17 +294,18 @@ public final class Gateway implements HttpServer.Handler {
     /** Indexes, mappings, aliases and tokens. A document's outcome waits at its indexer, where that cannot fail the write. */
     private static boolean changesNames(RouteTable.Match match) {
         return (match.permission() == WRITE || match.permission() == OPERATE)
-                && Stream.of(
-                                "/_append",
-                                "/_bulk",
-                                "/_doc",
-                                "/_create",
-                                "/_update",
-                                "_by_query",
-                                "/_reindex",
-                                "/_log/",
-                                "/_cluster/")
-                        .noneMatch(match.route()::contains);
+                && (match.route().contains("/_log/mappings/")
+                        || Stream.of(
+                                        "/_append",
+                                        "/_bulk",
+                                        "/_doc",
+                                        "/_create",
+                                        "/_update",
+                                        "_by_query",
+                                        "/_reindex",
+                                        "/_log/",
+                                        "/_cluster/")
+                                .noneMatch(match.route()::contains));
     }
 
     private static boolean changesConsumersOrSettings(RouteTable.Match match) {

@@ -11,7 +11,9 @@ import dev.shardlog.index.files.PageCache;
 import dev.shardlog.indexer.apply.DetailRoom;
 import dev.shardlog.indexer.apply.RecentSources;
 import dev.shardlog.indexer.log.LogSource;
+import dev.shardlog.indexer.replay.ChangeReplays;
 import dev.shardlog.indexer.replay.Replays;
+import dev.shardlog.indexer.replica.Exports;
 import dev.shardlog.indexer.replica.Replica;
 import dev.shardlog.indexer.resources.FieldMemory;
 import dev.shardlog.indexer.resources.IndexFolders;
@@ -22,6 +24,8 @@ import dev.shardlog.indexer.search.SearchWorkers;
 import dev.shardlog.indexer.search.Searches;
 import dev.shardlog.indexer.segments.SegmentExchange;
 import dev.shardlog.indexer.upkeep.RetiredSnapshots;
+import dev.shardlog.query.messages.ChangeMessages;
+import dev.shardlog.query.messages.ExportMessages;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.query.messages.RejectionMessages;
@@ -191,6 +195,18 @@ public final class Indexer {
         served.serve(
                 RejectionMessages.ListFrom.class,
                 list -> hosted.ofShard(list.shard()).replica().rejections().list(list));
+        Exports exports = new Exports(around);
+        network.serve(
+                ExportMessages.Open.class,
+                open -> exports.open(
+                        open, hosted.byId(open.target().partition()).replica()));
+        network.serve(ExportMessages.Read.class, exports::read);
+        ChangeReplays pastChanges = new ChangeReplays(around);
+        network.serve(
+                ChangeMessages.Read.class,
+                read -> read.replay()
+                        ? pastChanges.read(read)
+                        : hosted.ofShard(read.shard()).replica().changes(read));
         loop.every(TICK, this::tick);
         new RetiredSnapshots(around).start();
         network.serve(ReplayMessages.Read.class, replays::read);

@@ -6,6 +6,7 @@ import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The users of a cluster's HTTP API, who write, read, swap an alias and delete an index, all at once. */
@@ -46,6 +48,7 @@ final class ApiClients {
     private final ShopReaders readers;
     private final OddUser odd;
     private final NameUsers names;
+    private @Nullable Mirrors mirrors;
     private boolean open = true;
     private int generation;
 
@@ -98,6 +101,12 @@ final class ApiClients {
                 done.run();
             });
         });
+    }
+
+    /** Turns on the feed of changes, and has it and exports judged too. */
+    ApiClients mirroredIf(boolean wanted) {
+        mirrors = wanted ? new Mirrors(cluster) : null;
+        return this;
     }
 
     static String drawIndex(RandomGenerator random) {
@@ -176,6 +185,7 @@ final class ApiClients {
     /** Stops the users, and waits until nothing that they began can still reach the log. */
     void close() {
         open = false;
+        Optional.ofNullable(mirrors).ifPresent(Mirrors::close);
         World world = cluster.world();
         world.runUntil(Duration.ofMinutes(2), http, http::isIdle);
         world.runFor(Nemesis.LATEST_MESSAGE);
@@ -189,6 +199,7 @@ final class ApiClients {
     void audit(History history) {
         IndexModel replay = new IndexModel(history);
         ledger.check(history, replay);
+        Optional.ofNullable(mirrors).ifPresent(each -> each.audit(replay));
         awaitGreenHealth();
         for (int shard = 0; shard < history.shards(); shard++) {
             long drops = history.records(shard).stream()

@@ -122,6 +122,10 @@ public final class Clients {
         feeds.add(new NamedFeed(world, this, producers++));
     }
 
+    boolean hasFeeds() {
+        return !feeds.isEmpty();
+    }
+
     SimCluster.Running operator() {
         return operator;
     }

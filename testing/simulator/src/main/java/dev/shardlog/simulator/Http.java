@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -112,7 +113,7 @@ final class Http {
         node.schedule(server.alive() ? TIMEOUT : Duration.ofMillis(1), () -> reply.complete(silence));
         open++;
         node.detach(reply.thenAccept(got -> node.execute(() -> {
-            Answer answer = new Answer(request, got.status(), ApiJson.MAPPER.readTree(got.body()));
+            Answer answer = new Answer(request, got.status(), jsonOf(got));
             answer.require(
                     answer.status() != 500
                             || answer.json().at("/error/type").asString().equals("outcome_unknown_exception"),
@@ -121,6 +122,14 @@ final class Http {
             lastFailure = answer.isTransient() ? answer.toString() : lastFailure;
             then.accept(answer);
         })));
+    }
+
+    /** JSON Lines become an array. */
+    private static JsonNode jsonOf(HttpServer.Reply reply) {
+        return "application/x-ndjson".equals(reply.headers().get("Content-Type"))
+                ? ApiJson.MAPPER.readTree(
+                        new String(reply.body(), UTF_8).lines().collect(Collectors.joining(",", "[", "]")))
+                : ApiJson.MAPPER.readTree(reply.body());
     }
 
     /** Sends a request that is safe to repeat, until it gets a final answer. */

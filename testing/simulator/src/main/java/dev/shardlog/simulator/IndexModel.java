@@ -5,12 +5,15 @@ import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -20,6 +23,7 @@ final class IndexModel {
     private record Version(long position, @Nullable Long n, double price) {}
 
     private final Map<String, Map<String, List<Version>>> indexes = new TreeMap<>();
+    private final Map<Integer, NavigableMap<Long, String>> changes = new HashMap<>();
     private final Set<String> rejections = new TreeSet<>();
 
     IndexModel(History history) {
@@ -45,7 +49,9 @@ final class IndexModel {
         Write write = record.write();
         Map<String, List<Version>> index = indexes.computeIfAbsent(write.index(), created -> new TreeMap<>());
         Version absent = new Version(record.position(), null, 0);
+        NavigableMap<Long, String> changed = changes.computeIfAbsent(shard, first -> new TreeMap<>());
         if (write.op() == Op.DROP) {
+            changed.put(record.position(), describe(record.position(), write.index(), null, null));
             index.forEach((id, versions) -> {
                 if (Write.shardOf(write.index(), id, shards) == shard) {
                     versions.add(absent);
@@ -70,6 +76,32 @@ final class IndexModel {
         } else {
             rejections.add(shard + ":" + record.position());
         }
+        Version now = versions.getLast();
+        if (now.position() == record.position() && (before != null || now.n() != null)) {
+            changed.put(record.position(), describe(record.position(), write.index(), write.id(), now.n()));
+        }
+    }
+
+    static String describe(long position, String index, @Nullable String id, @Nullable Long n) {
+        return position + " " + index + "/" + id + "=" + n;
+    }
+
+    /** What a shard's writes did, from one position up to another. */
+    List<String> changes(int shard, long from, long to) {
+        return List.copyOf(
+                changes.getOrDefault(shard, new TreeMap<>()).subMap(from, to).values());
+    }
+
+    /** The {@code n} of each document, after the writes below a position that depends on its id. */
+    Map<String, Long> documentsBelow(String index, ToLongFunction<String> position) {
+        Map<String, Long> documents = new TreeMap<>();
+        indexes.getOrDefault(index, Map.of())
+                .forEach((id, versions) -> versions.reversed().stream()
+                        .filter(version -> version.position() < position.applyAsLong(id))
+                        .findFirst()
+                        .map(Version::n)
+                        .ifPresent(n -> documents.put(id, n)));
+        return documents;
     }
 
     Set<String> indexes() {

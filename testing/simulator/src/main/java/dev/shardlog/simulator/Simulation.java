@@ -54,7 +54,7 @@ public final class Simulation {
         return run(seed, false);
     }
 
-    /** The same, with or without feeds that crash and resume. They make another run of the same seed. */
+    /** The same, with or without feeds that crash and resume, and mirrors where there are indexers. They make another run of the same seed. */
     public static Summary run(long seed, boolean feeds) {
         World world = new World(seed);
         RandomGenerator random = world.random();
@@ -139,8 +139,9 @@ public final class Simulation {
 
         Registrar registrar = new Registrar(cluster);
         cluster.watch(new TimeWatch(cluster.node("operator")::wallMicros, nemesis.keepsTrueTime()));
-        Optional<ApiClients> shop =
-                cluster.names(Role.INDEXER).isEmpty() ? Optional.empty() : Optional.of(new ApiClients(cluster));
+        Optional<ApiClients> shop = cluster.names(Role.INDEXER).isEmpty()
+                ? Optional.empty()
+                : Optional.of(new ApiClients(cluster).mirroredIf(clients.hasFeeds()));
 
         nemesis.rage(FAULTS_FOR);
 

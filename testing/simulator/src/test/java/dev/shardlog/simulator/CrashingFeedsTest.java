@@ -7,14 +7,15 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Whole simulations with feeds that are killed again and again, under every fault and across recoveries. */
+/** Whole simulations with feeds that are killed again and again, mirrors and exports, under every fault and across recoveries. */
 @Tag("slow")
 class CrashingFeedsTest {
     static LongStream seeds() {
         long first = Long.getLong("feeds.first", 1);
         long count = Long.getLong("feeds.seeds", 7);
+        long step = Long.getLong("feeds.step", 1);
         return LongStream.of(first, Simulation.FIRST_WITH_DISASTERS + first)
-                .flatMap(from -> LongStream.range(from, from + count));
+                .flatMap(from -> LongStream.range(0, count).map(nth -> from + nth * step));
     }
 
     @ParameterizedTest

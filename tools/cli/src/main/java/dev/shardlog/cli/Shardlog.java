@@ -1,5 +1,6 @@
 package dev.shardlog.cli;
 
+import dev.shardlog.cli.load.ExportCommand;
 import dev.shardlog.cli.load.LoadCommand;
 import dev.shardlog.cli.nodes.AddCommand;
 import dev.shardlog.cli.nodes.CertsCommand;
@@ -62,6 +63,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             LoadCommand.class,
             JobCommand.Restore.class,
             JobCommand.Reindex.class,
+            ExportCommand.class,
             BenchCommand.class,
             BenchMergeCommand.class,
             InitCommand.class,

@@ -113,9 +113,10 @@ public final class MappingJson {
         return root;
     }
 
-    /** With what OpenSearch's form has no word for: which numbers were not declared, and so take other values. */
+    /** With the settings, and with what OpenSearch's form has no word for: which numbers were not declared, and so take other values. */
     public static ObjectNode renderWhole(Mapping mapping) {
         ObjectNode json = Json.object().set("mappings", render(mapping));
+        json.set("settings", mapping.definition().settings().deepCopy());
         ArrayNode dynamic = json.putArray(DYNAMIC_NUMBERS);
         mapping.fields().entrySet().stream()
                 .filter(field -> field.getValue().dynamicNumber())
@@ -127,7 +128,26 @@ public final class MappingJson {
 
     /** Reads what {@link #renderWhole} gives. */
     public static Map<String, Field> parseWhole(JsonNode json) {
-        Map<String, Field> fields = parse(Json.object().set("mappings", json.path("mappings")));
+        return withDynamicNumbers(parse(Json.object().set("mappings", json.path("mappings"))), json);
+    }
+
+    /** Reads what {@link #renderWhole} gives as a new index that is equal to that one. */
+    public static Declaration declareWhole(JsonNode json) {
+        Json.allow("the index", json, "mappings", "settings", DYNAMIC_NUMBERS);
+        Declaration declared =
+                Declaration.ofNewIndex(Json.object().setAll((ObjectNode) json).without(DYNAMIC_NUMBERS));
+        Map<String, Field> fields = new LinkedHashMap<>(declared.fields());
+        for (String path : Json.scalars(DYNAMIC_NUMBERS, json.path(DYNAMIC_NUMBERS))) {
+            Field field = fields.get(path);
+            if (!Field.of(FieldType.LONG).equals(field)
+                    && !Field.of(FieldType.DOUBLE).equals(field)) {
+                throw Failure.invalid("[" + path + "] in [" + DYNAMIC_NUMBERS + "] is no plain long or double");
+            }
+        }
+        return new Declaration(declared.definition(), withDynamicNumbers(fields, json));
+    }
+
+    private static Map<String, Field> withDynamicNumbers(Map<String, Field> fields, JsonNode json) {
         for (JsonNode path : json.path(DYNAMIC_NUMBERS)) {
             fields.computeIfPresent(
                     path.asString(),

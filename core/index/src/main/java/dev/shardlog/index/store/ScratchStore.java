@@ -1,37 +1,14 @@
 package dev.shardlog.index.store;
 
-import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Documents;
-import java.io.Closeable;
 import java.io.IOException;
-import java.util.function.Consumer;
+import java.util.List;
 
 /**
  * A store that nobody searches, for one thread. It keeps within its budgets by itself, and writes documents to the disk
  * {@linkplain Schema#SET_ASIDE without their fields}, so nothing is inverted.
  */
 public final class ScratchStore implements AutoCloseable {
-    /** The documents that one index had in a shard at one instant. */
-    public static final class Reading implements Closeable {
-        private final TableCopy table;
-        private final TableCopy.Cursor cursor;
-
-        private Reading(TableCopy table, int shard, String scope) {
-            this.table = table;
-            this.cursor = table.new Cursor(shard, scope::equals);
-        }
-
-        /** Returns whether there was another. */
-        public boolean giveNext(Consumer<Document> taker) throws IOException {
-            return cursor.visitNext((row, text) -> taker.accept(row.with(text)));
-        }
-
-        @Override
-        public void close() throws IOException {
-            table.close();
-        }
-    }
-
     private final IndexStore store;
 
     public ScratchStore(IndexStore store) {
@@ -61,8 +38,8 @@ public final class ScratchStore implements AutoCloseable {
         }
     }
 
-    public Reading read(int shard, String scope) {
-        return new Reading(store.copyTable(), shard, scope);
+    public IndexScan read(int shard, String scope) {
+        return new IndexScan(store, List.of(shard), scope);
     }
 
     @Override

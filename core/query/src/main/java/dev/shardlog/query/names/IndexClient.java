@@ -115,24 +115,37 @@ public final class IndexClient {
 
     /** {@code PUT /INDEX}. */
     public CompletableFuture<JsonReply> create(String index, byte[] request) {
-        return access.begin()
-                .thenCompose(ready -> {
-                    WriteRules.checkIndex(index);
-                    JsonNode json = Json.read(request);
-                    JsonNode aliases = json instanceof ObjectNode object && object.has("aliases")
-                            ? object.remove("aliases")
-                            : Json.object();
+        return access.begin().thenCompose(ready -> {
+            WriteRules.checkIndex(index);
+            JsonNode json = Json.read(request);
+            JsonNode aliases = json instanceof ObjectNode object && object.has("aliases")
+                    ? object.remove("aliases")
+                    : Json.object();
 
-                    Map<String, Names.Target> targets = AliasJson.parseAll(index, aliases);
-                    return access.read(state -> Names.isIndex(state, index) || Names.isAlias(state, index))
-                            .thenCompose(taken -> taken ? Done.now() : documents.awaitIndexes())
-                            .thenCompose(applied -> access.read(state -> IndexTemplates.declare(state, index, json)))
-                            .thenCompose(declared -> verified(declared, IndexDefinition.NONE))
-                            .thenCompose(declared -> changer.change(committer, change -> {
-                                change.create(access.mappings, index, declared);
-                                targets.forEach((alias, target) -> join(change, alias, target));
-                            }));
-                })
+            Map<String, Names.Target> targets = AliasJson.parseAll(index, aliases);
+            return create(index, state -> IndexTemplates.declare(state, index, json), targets);
+        });
+    }
+
+    /** {@code PUT /_log/mappings/NAME}: an index just as {@link #mappingForWrites} has shown one, whatever the templates say. */
+    public CompletableFuture<JsonReply> createWhole(String index, byte[] request) {
+        return access.begin().thenCompose(ready -> {
+            WriteRules.checkIndex(index);
+            Declaration declared = MappingJson.declareWhole(Json.read(request));
+            return create(index, state -> declared, Map.of());
+        });
+    }
+
+    private CompletableFuture<JsonReply> create(
+            String index, Function<ClusterState, Declaration> declare, Map<String, Names.Target> targets) {
+        return access.read(state -> Names.isIndex(state, index) || Names.isAlias(state, index))
+                .thenCompose(taken -> taken ? Done.now() : documents.awaitIndexes())
+                .thenCompose(applied -> access.read(declare))
+                .thenCompose(declared -> verified(declared, IndexDefinition.NONE))
+                .thenCompose(declared -> changer.change(committer, change -> {
+                    change.create(access.mappings, index, declared);
+                    targets.forEach((alias, target) -> join(change, alias, target));
+                }))
                 .thenApply(done -> JsonReply.of(
                         200, acknowledgement().put("shards_acknowledged", true).put("index", index)));
     }
@@ -267,8 +280,10 @@ public final class IndexClient {
                 })
                 .thenCompose(index -> read(
                         index,
-                        (state, indexes) ->
-                                byIndex(indexes, (mapping, json) -> json.setAll(MappingJson.renderWhole(mapping)))));
+                        (state, indexes) -> byIndex(
+                                indexes,
+                                (mapping, json) -> json.put("generation", mapping.index())
+                                        .setAll(MappingJson.renderWhole(mapping)))));
     }
 
     private static JsonReply byIndex(List<Mapping> indexes, BiConsumer<Mapping, ObjectNode> render) {

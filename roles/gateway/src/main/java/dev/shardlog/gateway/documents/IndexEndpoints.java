@@ -122,6 +122,12 @@ public final class IndexEndpoints {
                 inertAnd());
         addListing(
                 routes, indexes, "/{index}", (call, list) -> indexes.describe(list, call.flag("flat_settings", false)));
+        routes.addWithBody(
+                WRITE,
+                "PUT /_log/mappings/{index}",
+                operators.addition(
+                        OrderSubjects::indexes,
+                        call -> Replies.of(by.apply(call).createWhole(call.variable("index"), call.body()))));
         routes.add(
                 READ_OR_WRITE,
                 "GET /_log/mappings/{name}",

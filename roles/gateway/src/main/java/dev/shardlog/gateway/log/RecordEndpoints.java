@@ -32,9 +32,9 @@ public final class RecordEndpoints {
     static final int MAX_READS = 4096;
 
     private static final long HEAD = -1;
-    private static final Duration MAX_WAIT = Duration.ofSeconds(60);
-    private static final int DEFAULT_LIMIT = 1000;
-    private static final int MAX_LIMIT = 100_000;
+    static final Duration MAX_WAIT = Duration.ofSeconds(60);
+    static final int DEFAULT_LIMIT = 1000;
+    static final int MAX_LIMIT = 100_000;
     private static final int GUESSED_RECORD_BYTES = 1 << 10;
     private static final int MIN_PAGE_BYTES = 16 << 10;
     private static final int MAX_PAGE_BYTES = 4 << 20;
@@ -88,11 +88,11 @@ public final class RecordEndpoints {
                                     : render(found.decode(limit)))
                             .whenComplete((reply, error) -> room.release());
                 })
-                .exceptionally(error -> pointPastGap(shard.number(), from, Failure.of(error)))
+                .exceptionally(error -> pointPastGap(metadata, shard.number(), from, Failure.of(error)))
                 .whenComplete((reply, error) -> reads--);
     }
 
-    private Reply pointPastGap(int shard, long from, Failure failure) {
+    static Reply pointPastGap(Metadata metadata, int shard, long from, Failure failure) {
         Gap gap = metadata.state().shard(shard).chain().gapAt(from);
         if (gap == null) {
             throw failure;

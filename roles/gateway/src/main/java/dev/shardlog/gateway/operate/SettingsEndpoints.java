@@ -1,6 +1,7 @@
 package dev.shardlog.gateway.operate;
 
 import dev.shardlog.client.api.SettingList;
+import dev.shardlog.cluster.ChangeFeed;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Settings;
@@ -27,6 +28,7 @@ public final class SettingsEndpoints {
     private static final String RETENTION = "retention";
     private static final String REPLICAS = "replicas";
     private static final String PARTITIONS = "partitions";
+    private static final String CHANGES = "changes";
     private static final int MOST_REPLICAS = 1000;
     private static final Duration LONGEST_RETENTION = Duration.ofDays(36_500);
 
@@ -43,7 +45,7 @@ public final class SettingsEndpoints {
     }
 
     public CompletableFuture<Reply> set(ApiCall call) {
-        JsonBody body = JsonBody.parse(call.body(), FORMAT, RETENTION, REPLICAS, PARTITIONS);
+        JsonBody body = JsonBody.parse(call.body(), FORMAT, RETENTION, REPLICAS, PARTITIONS, CHANGES);
         Long retentionMillis =
                 body.has(RETENTION) ? retention(body.text(RETENTION)).toMillis() : null;
         return surveyor.synced()
@@ -53,12 +55,20 @@ public final class SettingsEndpoints {
                                 body.has(FORMAT) ? format(body.text(FORMAT), state) : null,
                                 retentionMillis,
                                 count(body, REPLICAS, MOST_REPLICAS),
-                                count(body, PARTITIONS, state.shards().size()))))
+                                count(body, PARTITIONS, state.shards().size()),
+                                flag(body, CHANGES))))
                 .thenApply(SettingsEndpoints::reply);
     }
 
     private static @Nullable Integer count(JsonBody body, String key, int most) {
         return body.has(key) ? Settings.parseCount(key, body.text(key), most) : null;
+    }
+
+    private static @Nullable Boolean flag(JsonBody body, String key) {
+        if (body.has(key) && !body.text(key).matches("true|false")) {
+            throw Failure.invalid("'" + key + "' must be true or false, not " + body.text(key));
+        }
+        return body.has(key) ? Boolean.valueOf(body.text(key)) : null;
     }
 
     private static int format(String text, ClusterState state) {
@@ -93,6 +103,7 @@ public final class SettingsEndpoints {
                 RETENTION,
                 Periods.spell(state.settings().retentionMillis())));
         if (!state.layout().isEmpty()) {
+            settings.put(CHANGES, Boolean.toString(ChangeFeed.isOn(state)));
             settings.put(REPLICAS, Settings.spellCount(state.settings().replicas()));
             settings.put(PARTITIONS, Settings.spellCount(state.settings().partitions()));
         }

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.apply;
 
+import dev.shardlog.cluster.ChangeFeed;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
@@ -11,12 +12,14 @@ import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.documents.writes.RejectionLog;
+import dev.shardlog.index.store.IndexScan;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.ShardDigest;
 import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
+import dev.shardlog.query.messages.ChangeMessages;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -103,6 +106,11 @@ public final class Applier {
     private long readBeforeRound;
     private long outcomeBytes;
     private String lastFailure = "";
+
+    /** Null while the {@link ChangeFeed} is off. */
+    private volatile @Nullable RecentChanges changes;
+
+    private long mostChangeBytes;
     private boolean waiting;
     private long mostPendingBytes = Long.MAX_VALUE;
 
@@ -156,6 +164,9 @@ public final class Applier {
 
     private Progress applyAndShow(ClusterState state, Round round, boolean proposes) throws IOException {
         Effects effects = new Effects(store.documents(), mappings, state);
+        if (ChangeFeed.isOn(state) != (changes != null)) {
+            changes = changes == null ? new RecentChanges(store.documents(), mostChangeBytes) : null;
+        }
         int writes = 0;
         waiting = false;
         lastFailure = "";
@@ -275,6 +286,7 @@ public final class Applier {
             throws IOException {
         int slot = work.slot();
         int shard = partition.shards().get(slot);
+        RecentChanges recent = changes;
         int failed = 0;
         for (int i = 0; i < records.size(); i++) {
             LogRecord record = records.get(i);
@@ -285,7 +297,8 @@ public final class Applier {
                 break;
             }
             Invariants.require(record.position() == positions[slot], "a shard is applied without gaps");
-            Outcome outcome = effects.apply(record);
+            Outcome outcome =
+                    recent == null ? effects.apply(record) : recent.apply(effects, notes.get(slot), shard, record);
             if (outcome == null) {
                 waiting = true;
                 if (proposes) {
@@ -317,6 +330,40 @@ public final class Applier {
                 ? new IndexerMessages.Found(false, null, positions[slot])
                 : new IndexerMessages.Found(
                         mappings.find(state, scope) != null, store.documents().find(scope, id), positions[slot]);
+    }
+
+    /** Sets how much it keeps for the feed of changes. Call before the first round. */
+    public void limitChanges(long bytes) {
+        mostChangeBytes = bytes;
+    }
+
+    /** Any thread may call. */
+    public long changeBytes() {
+        RecentChanges recent = changes;
+        return recent == null ? 0 : recent.bytes();
+    }
+
+    public ChangeMessages.Page changes(String indexer, ChangeMessages.Read asked) throws IOException {
+        requireWhole();
+        RecentChanges recent = changes;
+        return recent == null ? new ChangeMessages.Page(indexer, List.of(), asked.from()) : recent.page(indexer, asked);
+    }
+
+    /** @param heapBytes about how much it may keep alive */
+    public record Scan(IndexScan documents, long[] positions, long heapBytes) {}
+
+    /** Captures an index as it is now, for reading on another worker. */
+    public Scan scan(String scope) throws IOException {
+        requireWhole();
+        for (Notes each : notes) {
+            if (!scope.equals(each.scopeOf(Names.nameOf(scope)))) {
+                throw Failure.retryable("[" + Names.nameOf(scope) + "] is being deleted");
+            }
+        }
+        return new Scan(
+                new IndexScan(store, partition.shards(), scope),
+                positions.clone(),
+                store.pendingBytes() + store.changedRowBytes());
     }
 
     Outcome notedOutcome(int slot, long position) throws IOException {

@@ -5,26 +5,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Base;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.writes.Document;
-import dev.shardlog.index.files.CheckedFolder;
-import dev.shardlog.index.store.StoreOptions;
 import dev.shardlog.indexer.log.LogSource;
-import dev.shardlog.indexer.recovery.Recovery;
-import dev.shardlog.indexer.resources.FieldMemory;
 import dev.shardlog.indexer.resources.IndexerContext;
-import dev.shardlog.indexer.snapshot.Download;
-import dev.shardlog.indexer.snapshot.SnapshotManifest;
-import dev.shardlog.indexer.snapshot.SnapshotObjects;
 import dev.shardlog.query.messages.ReplayMessages;
 import dev.shardlog.query.messages.ReplayMessages.Page;
 import dev.shardlog.query.messages.ReplayMessages.Source;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,9 +22,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,15 +36,10 @@ final class Replay {
     private static final Duration LONGEST_PAGE = Duration.ofSeconds(1);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
-    /** The share of the indexer's buffers that it takes. */
-    private static final int BUFFER_PARTS = 4;
-
     final ReplayMessages.Task task;
     private final IndexerContext around;
     private final Loop loop;
-    private final Worker worker;
-    private final HeapPool.Share memory;
-    private final FieldMemory.Opening fields;
+    private final ScratchCopy copy;
     private final ReplayedIndex index;
     private final Deque<Integer> shardsLeft;
     private final Map<Integer, Long> positions = new HashMap<>();
@@ -65,20 +48,17 @@ final class Replay {
     private CompletableFuture<Page> next;
     private @Nullable CompletableFuture<LogSource.Slice> readAhead;
     private long readAheadFrom;
-    private volatile boolean closed;
 
     Replay(IndexerContext around, Worker worker, ReplayMessages.Task task) {
         this.task = task;
         this.around = around;
         this.loop = around.loop();
-        this.worker = worker;
-        this.memory = around.memory().pool().share(0);
-        this.fields = around.fields().new Opening();
-        this.index = new ReplayedIndex(task.scope());
+        this.copy = new ScratchCopy(around, worker, Replays.FOLDER);
+        this.index = new ReplayedIndex(copy, task.scope());
         this.shardsLeft = new ArrayDeque<>(task.stops().keySet());
         Base base = task.base();
         shardsLeft.forEach(shard -> positions.put(shard, base == null ? 0 : base.positionOf(shard)));
-        this.next = persist(around.metadata()::sync).thenCompose(this::open).thenCompose(opened -> new Draft().fill());
+        this.next = copy.open(base, List.copyOf(shardsLeft)).thenCompose(opened -> new Draft().fill());
     }
 
     CompletableFuture<Page> page(int wanted) {
@@ -101,59 +81,7 @@ final class Replay {
     }
 
     void close() {
-        closed = true;
-        loop.after(worker.run(index::close), () -> {
-            memory.close();
-            var _ = fields.end();
-        });
-    }
-
-    private CompletableFuture<Done> open(ClusterState state) {
-        Base base = task.base();
-        List<Integer> shards = base == null ? List.copyOf(shardsLeft) : base.shards();
-        long bufferBytes = around.tuning().bufferBytes() / BUFFER_PARTS;
-        StoreOptions options = new StoreOptions(
-                state.settings().id(),
-                shards,
-                scope -> around.mappings().find(state, scope),
-                loop.random().nextLong(),
-                bufferBytes,
-                around.tuning().changedBytes(bufferBytes),
-                around.fields().mostFieldsInMerge(),
-                Recovery.mostDocuments(state, shards),
-                fields::admitOwn);
-        memory.hold(2 * options.pendingBytes() + options.changedBytes());
-        return onFiles(() -> {
-                    around.folders().delete(Replays.FOLDER);
-                    return new CheckedFolder(around.folders().open(Replays.FOLDER), around.pages());
-                })
-                .thenCompose(folder -> download(folder)
-                        .thenCompose(downloaded -> onFiles(() -> index.open(folder, options, base, state))));
-    }
-
-    private CompletableFuture<Done> download(CheckedFolder folder) {
-        Base base = task.base();
-        if (base == null) {
-            return Done.now();
-        }
-        SnapshotObjects objects =
-                new SnapshotObjects(around, new Partition(base.partition(), base.shards(), List.of()));
-        return persist(() -> objects.manifestAt(base.manifest()))
-                .thenCompose(manifest -> onFiles(() -> requireRoom(manifest))
-                        .thenCompose(
-                                room -> persist(() -> new Download(objects, this::onFiles, folder).add(manifest))));
-    }
-
-    /** A full disk would stop the copies that serve. */
-    private Done requireRoom(SnapshotManifest manifest) throws IOException {
-        long needed = 2
-                * manifest.files().stream()
-                        .mapToLong(entry -> entry.file().length())
-                        .sum();
-        if (around.folders().freeBytes() < needed) {
-            throw new IOException("it needs " + Math.ceilDiv(needed, 1 << 20) + " MiB of disk");
-        }
-        return Done.DONE;
+        copy.close(index::close);
     }
 
     /** A page that is being filled. */
@@ -186,12 +114,12 @@ final class Replay {
 
         private CompletableFuture<Done> replay(int shard, long from, long stop) {
             CompletableFuture<LogSource.Slice> reading =
-                    readAhead != null && readAheadFrom == from ? readAhead : slice(shard, from);
+                    readAhead != null && readAheadFrom == from ? readAhead : copy.slice(shard, from, SLICE_BYTES);
             return reading.thenCompose(slice -> {
                         readAheadFrom = slice.next();
-                        readAhead = slice.next() < stop ? slice(shard, slice.next()) : null;
+                        readAhead = slice.next() < stop ? copy.slice(shard, slice.next(), SLICE_BYTES) : null;
                         ClusterState state = around.metadata().state();
-                        return onFiles(() -> index.apply(state, shard, from, slice, stop))
+                        return copy.onFiles(() -> index.apply(state, shard, from, slice, stop))
                                 .thenApply(reached -> {
                                     replayed += slice.isGap() ? 0 : reached - from;
                                     positions.put(shard, reached);
@@ -203,7 +131,7 @@ final class Replay {
 
         private CompletableFuture<Done> read(int shard) {
             readAhead = null;
-            return onFiles(() -> {
+            return copy.onFiles(() -> {
                         while (!isFull()) {
                             if (!index.giveNext(shard, this::add)) {
                                 return true;
@@ -223,29 +151,5 @@ final class Replay {
             documents.add(new Source(document.id(), document.source()));
             bytes += document.id().length() + document.source().length;
         }
-    }
-
-    private CompletableFuture<LogSource.Slice> slice(int shard, long from) {
-        return persist(() -> around.log().readPast(shard, from, SLICE_BYTES));
-    }
-
-    private <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> attempt) {
-        return loop.retry(RETRY_PAUSE, () -> !closed, attempt);
-    }
-
-    /** Trouble with this node's files says nothing against the base, so the reader starts over, perhaps elsewhere. */
-    private <T> CompletableFuture<T> onFiles(Callable<T> task) {
-        return worker.run(() -> {
-            try {
-                if (closed) {
-                    throw new IOException("it was ended");
-                }
-                return task.call();
-            } catch (Failure expected) {
-                throw expected;
-            } catch (IOException | RuntimeException trouble) {
-                throw new Failure(Failure.Kind.NOT_FOUND, "a replay on " + around.name() + " failed: " + trouble);
-            }
-        });
     }
 }

@@ -2,38 +2,25 @@ package dev.shardlog.indexer.replay;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shardlog.cluster.Base;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Recoveries;
 import dev.shardlog.documents.mapping.Deletion;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
-import dev.shardlog.documents.writes.AppliedEpochs;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
-import dev.shardlog.index.files.CheckedFolder;
-import dev.shardlog.index.store.IndexFiles;
-import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.IndexScan;
 import dev.shardlog.index.store.ScratchStore;
-import dev.shardlog.index.store.StoreOptions;
 import dev.shardlog.indexer.log.LogSource;
-import dev.shardlog.indexer.log.UnbrokenLog;
 import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.lucene.util.IOUtils;
@@ -41,58 +28,22 @@ import org.jspecify.annotations.Nullable;
 
 /** One index in a scratch store, to which the log is applied by the replicas' own rules. It proposes nothing. For one thread. */
 final class ReplayedIndex {
+    private final ScratchCopy copy;
     private final String scope;
     private final String name;
 
     /** Its own, since the drops that it replays are no news to the node's searches. */
     private final Mappings mappings = new Mappings();
 
-    private final Map<Integer, Notes> notes = new HashMap<>();
-
     /** The shards in which the replay has come to the index's drop. */
     private final Set<Integer> ended = new HashSet<>();
 
-    private @Nullable ScratchStore store;
-    private ScratchStore.@Nullable Reading reading;
+    private @Nullable IndexScan reading;
 
-    ReplayedIndex(String scope) {
+    ReplayedIndex(ScratchCopy copy, String scope) {
+        this.copy = copy;
         this.scope = scope;
         this.name = Names.nameOf(scope);
-    }
-
-    /** Fails with {@code GONE} if the base is of no use. */
-    Done open(CheckedFolder folder, StoreOptions options, @Nullable Base base, ClusterState state) throws IOException {
-        IndexStore opened = openFiles(folder, options, base);
-        store = new ScratchStore(opened);
-        List<AppliedEpochs> epochs = new ArrayList<>();
-        for (int slot = 0; slot < options.shards().size(); slot++) {
-            int shard = options.shards().get(slot);
-            Notes each = new Notes(opened.documents(), shard, opened.positions()[slot]);
-            notes.put(shard, each);
-            epochs.add(each.epochs());
-        }
-        if (base != null
-                && (!Arrays.equals(opened.positions(), base.positions())
-                        || Recoveries.of(state).haveLost(opened.metadataVersion())
-                        || UnbrokenLog.hasLostAny(state, base.shards(), base.positions(), epochs))) {
-            throw Snapshot.unusable("base " + base.manifest() + " does not fit the log");
-        }
-        return Done.DONE;
-    }
-
-    private static IndexStore openFiles(CheckedFolder folder, StoreOptions options, @Nullable Base base)
-            throws IOException {
-        try {
-            if (base != null) {
-                IndexStore.verify(folder, options.clusterId(), options.shards());
-            }
-            return IndexStore.open(folder, options);
-        } catch (IOException | RuntimeException trouble) {
-            if (base == null || folder.damage() != null || !IndexFiles.isOfContent(trouble)) {
-                throw trouble;
-            }
-            throw Snapshot.unusable("base " + base.manifest() + " does not open: " + trouble);
-        }
     }
 
     /** Returns the position that it has reached. That is short of the slice's end and the stop only if a write waits for the metadata. */
@@ -100,7 +51,7 @@ final class ReplayedIndex {
         if (mappings.find(state, scope) == null) {
             throw Failure.invalid("the mapping of [" + name + "] is no longer kept");
         }
-        ScratchStore open = requireNonNull(store);
+        ScratchStore open = copy.store();
         Effects.ShardEffects effects = new Effects(open.documents(), mappings, state).of(notesOf(shard));
         if (slice.isGap()) {
             crossGap(state, shard, slice.next());
@@ -158,7 +109,7 @@ final class ReplayedIndex {
                 throw Failure.invalid(
                         "at that time [" + name + "] was an alias, or an index whose mapping is no longer kept");
             }
-            reading = requireNonNull(store).read(shard, scope);
+            reading = copy.store().read(shard, scope);
         }
         if (reading.giveNext(taker)) {
             return true;
@@ -173,14 +124,10 @@ final class ReplayedIndex {
     }
 
     private Notes notesOf(int shard) {
-        return requireNonNull(notes.get(shard));
+        return copy.notesOf(shard);
     }
 
-    Done close() {
+    void close() {
         IOUtils.closeWhileHandlingException(reading);
-        if (store != null) {
-            store.close();
-        }
-        return Done.DONE;
     }
 }

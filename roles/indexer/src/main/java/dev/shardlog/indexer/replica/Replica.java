@@ -26,6 +26,7 @@ import dev.shardlog.indexer.segments.Duties;
 import dev.shardlog.indexer.segments.Indexing;
 import dev.shardlog.indexer.segments.LocalCopy;
 import dev.shardlog.indexer.segments.Positions;
+import dev.shardlog.query.messages.ChangeMessages;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Done;
@@ -110,6 +111,7 @@ public final class Replica implements LocalCopy {
         this.workers = workers;
         this.store = store;
         this.applier = applier;
+        applier.limitChanges(bufferBytes / 2);
         this.ending = ending;
         this.guard = new FileGuard(store, trouble -> around.loop().execute(() -> end(trouble.toString(), false)));
         this.applied = store.positions();
@@ -187,7 +189,7 @@ public final class Replica implements LocalCopy {
             installing |= standing.installing();
             noteFailures(progress);
             outcomes.add(progress.outcomes());
-            memory.update(standing, feeds.bytesInHand() + outcomes.bytes());
+            memory.update(standing, feeds.bytesInHand() + outcomes.bytes() + applier.changeBytes());
             feeds.advance(works, progress);
             waiters.check(false);
             if (standing.installed()) {
@@ -352,6 +354,18 @@ public final class Replica implements LocalCopy {
     <T> CompletableFuture<T> onceApplied(long[] floors, Callable<T> task) {
         feeds.hurry(applied, floors);
         return waiters.until(() -> Positions.reach(applied, floors)).thenCompose(reached -> run(workers.apply(), task));
+    }
+
+    /** What it has in memory of a shard's changes. */
+    public CompletableFuture<ChangeMessages.Page> changes(ChangeMessages.Read asked) {
+        long[] floors = new long[applied.length];
+        floors[slotOf(asked.shard())] = asked.until();
+        return onceApplied(floors, () -> applier.changes(around.name(), asked));
+    }
+
+    /** The caller closes it. */
+    CompletableFuture<Applier.Scan> scan(long[] floors, String scope) {
+        return onceApplied(floors, () -> applier.scan(scope));
     }
 
     public RejectionReader rejections() {

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.protocol.Ack;
-import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.List;
@@ -17,12 +16,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Appends a batch, and then asks the indexers which rows they refused. A load goes on without them if it has to. */
-public final class CheckedAppend implements Function<List<Write>, CompletableFuture<Rejections>> {
+/** Asks the indexers which rows of a batch they refused, once it is appended. A load goes on without them if it has to. */
+public final class CheckedAppend {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Executor AFTER_PAUSE = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
 
-    private final Function<List<Write>, CompletableFuture<List<Ack>>> append;
     private final Function<List<Ack>, CompletableFuture<Rejections>> ask;
     private final Duration patience;
     private final AtomicBoolean probing = new AtomicBoolean();
@@ -30,24 +28,17 @@ public final class CheckedAppend implements Function<List<Write>, CompletableFut
     /** Why the last question got no answer. Waiting again for each batch would slow the load to a crawl. */
     private volatile @Nullable Failure unanswered;
 
-    public CheckedAppend(
-            Function<List<Write>, CompletableFuture<List<Ack>>> append,
-            Function<List<Ack>, CompletableFuture<Rejections>> ask) {
-        this(append, ask, PATIENCE);
+    public CheckedAppend(Function<List<Ack>, CompletableFuture<Rejections>> ask) {
+        this(ask, PATIENCE);
     }
 
-    CheckedAppend(
-            Function<List<Write>, CompletableFuture<List<Ack>>> append,
-            Function<List<Ack>, CompletableFuture<Rejections>> ask,
-            Duration patience) {
-        this.append = append;
+    CheckedAppend(Function<List<Ack>, CompletableFuture<Rejections>> ask, Duration patience) {
         this.ask = ask;
         this.patience = patience;
     }
 
-    @Override
-    public CompletableFuture<Rejections> apply(List<Write> writes) {
-        return append.apply(writes).thenCompose(acks -> {
+    CompletableFuture<Rejections> check(CompletableFuture<List<Ack>> appended) {
+        return appended.thenCompose(acks -> {
             Failure earlier = unanswered;
             if (earlier != null) {
                 probe(acks, earlier);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.exc.JacksonIOException;
 
 /** A file of JSON Lines, a JSON array or CSV, gzipped or not. */
-public final class DocumentFile {
+public final class DocumentFile implements Rows {
     private static final int BUFFER = 1 << 16;
 
     /** XML, HTML, PDF, SQL and JSON, all of which have commas. */
@@ -68,7 +68,7 @@ public final class DocumentFile {
         return mapped.get(path);
     }
 
-    /** Reads every row, or throws a {@link Failure} that names the file and the cause. */
+    @Override
     public void read(RowSink sink) {
         RowBuilder documents = new RowBuilder(name, options.idField(), hasMappedFields(), sink);
         try {
@@ -89,7 +89,7 @@ public final class DocumentFile {
         }
     }
 
-    /** How far the reading has got, from 0 to 1. Only the reading thread may ask. */
+    @Override
     public double fractionRead() {
         return Math.min(1, bytesRead / (double) Math.max(1, path.toFile().length()));
     }

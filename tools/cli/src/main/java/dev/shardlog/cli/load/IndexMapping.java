@@ -3,16 +3,19 @@ package dev.shardlog.cli.load;
 import static dev.shardlog.client.api.HttpApi.await;
 
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads and extends the mapping of the index that a file is loaded into. */
 final class IndexMapping {
@@ -24,6 +27,9 @@ final class IndexMapping {
 
     /** Differs from {@link #path} once the name is known to be an alias. */
     private String pathToExtend;
+
+    /** The index as {@link #fields} last found it. */
+    private ObjectNode whole = Json.object();
 
     IndexMapping(HttpApi api, String index, Duration patience) {
         this.patience = patience;
@@ -40,12 +46,51 @@ final class IndexMapping {
                     .iterator()
                     .next();
             pathToExtend = "/" + HttpApi.escape(index.getKey());
+            whole = (ObjectNode) index.getValue();
             return MappingJson.parseWhole(index.getValue());
         } catch (Failure refused) {
             if (refused.isTransient()) {
                 throw refused;
             }
             return Map.of();
+        }
+    }
+
+    /** Tells the index that {@link #fields} last found from all others of its name. Empty if it found none. */
+    String generation() {
+        return whole.path("generation").asString("");
+    }
+
+    /** That index's settings and mapping, as an export has them. */
+    JsonNode definition() {
+        return whole.deepCopy().without("generation");
+    }
+
+    Mapping mapping() {
+        Declaration declared = MappingJson.declareWhole(definition());
+        return new Mapping("", 0, declared.fields(), declared.definition());
+    }
+
+    /** Creates the index just as an export describes it, unless the name is taken. */
+    void create(JsonNode definition) {
+        try {
+            call("PUT", "/_log/mappings" + path, definition.toString());
+        } catch (Failure refused) {
+            fields();
+            if (generation().isEmpty()) {
+                throw refused;
+            }
+        }
+    }
+
+    /** It may be gone already, after an answer that was lost. */
+    void deleteProducer(String name) {
+        try {
+            call("DELETE", "/_log/producers/" + name, "");
+        } catch (Failure refused) {
+            if (refused.kind() != Failure.Kind.NOT_FOUND) {
+                throw refused;
+            }
         }
     }
 

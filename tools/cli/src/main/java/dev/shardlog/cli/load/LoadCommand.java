@@ -3,9 +3,12 @@ package dev.shardlog.cli.load;
 import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.ShardlogClient;
+import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
@@ -28,7 +31,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "load",
         description =
-                "Load JSON, CSV, or a file for _bulk or from elasticdump, gzipped or not. Safe to interrupt and to repeat.")
+                "Load JSON, CSV, an export, or a file for _bulk or from elasticdump, gzipped or not. Safe to interrupt and to repeat.")
 public final class LoadCommand extends CliCommand {
     private static final Duration PROGRESS_GAP = Duration.ofSeconds(1);
 
@@ -81,20 +84,29 @@ public final class LoadCommand extends CliCommand {
     @Option(names = "--dry-run", description = "Print the documents as JSON Lines, and load nothing.")
     private boolean dryRun;
 
+    @Option(names = "--from-start", description = "Load every row, also after an interrupted load of this file.")
+    private boolean fromStart;
+
     @Override
     protected void run(PrintWriter out) throws IOException {
         WriteRules.checkIndex(index);
         if (headerLine < 0) {
             throw Failure.invalid("--header-line counts from 1, so it cannot be " + headerLine);
         }
-        DocumentFile documents =
-                new DocumentFile(file, new ReadOptions(idField, charset(), delimiter(), headerLine, quotes));
-        Loader.Progress done = dryRun ? rehearse(documents, out) : load(documents, out);
+        ReadOptions options = new ReadOptions(idField, charset(), delimiter(), headerLine, quotes);
+        DocumentFile documents = new DocumentFile(file, options);
+        ExportFile export = ExportFile.of(file, documents).orElse(null);
+        if (export != null && !options.equals(ReadOptions.DEFAULT)) {
+            throw Failure.invalid(file + " is an export, which is loaded as it is and takes no options for reading");
+        }
+        Loader.Progress done = export != null
+                ? (dryRun ? rehearse(export, out) : load(export, out))
+                : (dryRun ? rehearse(documents, out) : load(documents, out));
         if (done.rejected() > 0) {
             throw Failure.invalid(String.format(
                     Locale.ROOT, "%,d of %,d rows were rejected", done.rejected(), done.rejected() + done.loaded()));
         }
-        if (done.loaded() == 0) {
+        if (done.loaded() == 0 && export == null) {
             throw Failure.invalid(file + " holds no documents");
         }
     }
@@ -187,31 +199,56 @@ public final class LoadCommand extends CliCommand {
                 mapping.declare(added);
                 checkNoneWasMappedOtherwise(added, mapping.fields());
             }
-            Loader loader = Loader.through(client, index, documents, new Report(out));
-            Loader.Progress done;
-            try {
-                done = loader.run();
-            } catch (Failure stopped) {
-                if (loader.hasSentAny()) {
-                    warn("the load stopped part of the way; running it again doubles nothing");
-                }
-                throw stopped;
-            }
-            double seconds = (System.nanoTime() - beganNs) / 1e9;
-            out.printf(
-                    Locale.ROOT,
-                    "Loaded %,d documents into %s in %.1f s (%,.0f a second).%n",
-                    done.loaded(),
-                    index,
-                    seconds,
-                    done.loaded() / seconds);
-            if (done.loaded() > 0) {
-                refresh(client.http());
+            ResumedLoad.Result result = send(client, mapping, documents, beganNs, out);
+            if (result.done().loaded() > 0) {
                 checkNoFractionWasCut(types, mapping.fields());
             }
-            checkAllWereJudged(loader);
-            return done;
+            checkAllWereJudged(result.loader());
+            return result.done();
         }
+    }
+
+    private Loader.Progress rehearse(ExportFile export, PrintWriter out) {
+        Declaration declared = MappingJson.declareWhole(export.definition());
+        Mapping mapping = new Mapping(index, 0, declared.fields(), declared.definition());
+        return new Loader(new DryRun(mapping, out), index, export, new Report(null)).run();
+    }
+
+    private Loader.Progress load(ExportFile export, PrintWriter out) throws IOException {
+        try (ShardlogClient client = ShardlogClient.connect(cluster.urls(), cluster.token(), cluster.trust())) {
+            long beganNs = System.nanoTime();
+            IndexMapping mapping = new IndexMapping(client.http(), index, Loader.PATIENCE);
+            mapping.fields();
+            if (mapping.generation().isEmpty()) {
+                mapping.create(export.definition());
+                mapping.fields();
+            } else if (!ApiJson.MAPPER.readTree(export.definition().toString()).equals(mapping.definition())) {
+                warn("note: " + index + " exists, and keeps its mapping and settings, which are not the export's");
+            }
+            ResumedLoad.Result result = send(client, mapping, export, beganNs, out);
+            checkAllWereJudged(result.loader());
+            return result.done();
+        }
+    }
+
+    private ResumedLoad.Result send(
+            ShardlogClient client, IndexMapping mapping, Rows rows, long beganNs, PrintWriter out) throws IOException {
+        ResumedLoad.Result result = new ResumedLoad(client, mapping, index, file, new Report(out)).run(rows, fromStart);
+        long loaded = result.done().loaded();
+        double seconds = (System.nanoTime() - beganNs) / 1e9;
+        out.printf(
+                Locale.ROOT,
+                "Loaded %,d documents into %s in %.1f s (%s).%n",
+                loaded,
+                index,
+                seconds,
+                result.resumed() > 0
+                        ? String.format(Locale.ROOT, "an earlier run had sent %,d rows", result.resumed())
+                        : String.format(Locale.ROOT, "%,.0f a second", loaded / seconds));
+        if (loaded > 0) {
+            refresh(client.http());
+        }
+        return result;
     }
 
     static void checkAllWereJudged(Loader loader) {

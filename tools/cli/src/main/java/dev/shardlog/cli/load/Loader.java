@@ -1,8 +1,5 @@
 package dev.shardlog.cli.load;
 
-import dev.shardlog.client.Producer;
-import dev.shardlog.client.ProducerOptions;
-import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
@@ -44,7 +41,7 @@ public final class Loader {
 
     private final Function<List<Write>, CompletableFuture<Rejections>> append;
     private final String index;
-    private final DocumentFile file;
+    private final Rows file;
     private final Listener listener;
     private final Deque<Sent> inFlight = new ArrayDeque<>();
     private final StallWatch stalls;
@@ -59,26 +56,15 @@ public final class Loader {
 
     /** The batches go to {@code append}, which is a producer's, so that they keep their order. It also tells which rows the index refused. */
     public Loader(
-            Function<List<Write>, CompletableFuture<Rejections>> append,
-            String index,
-            DocumentFile file,
-            Listener listener) {
+            Function<List<Write>, CompletableFuture<Rejections>> append, String index, Rows file, Listener listener) {
         this(append, new StallWatch(PATIENCE, System::nanoTime), index, file, listener);
     }
 
-    /** Through a producer, with each batch checked by the indexers. */
-    public static Loader through(ShardlogClient client, String index, DocumentFile file, Listener listener) {
-        StallWatch stalls = new StallWatch(PATIENCE, System::nanoTime);
-        Producer producer = client.newProducer(ProducerOptions.DEFAULT);
-        CheckedAppend append = new CheckedAppend(writes -> producer.append(writes, stalls), client.http()::rejections);
-        return new Loader(append, stalls, index, file, listener);
-    }
-
-    private Loader(
+    Loader(
             Function<List<Write>, CompletableFuture<Rejections>> append,
             StallWatch stalls,
             String index,
-            DocumentFile file,
+            Rows file,
             Listener listener) {
         this.stalls = stalls;
         WriteRules.checkIndex(index);
@@ -90,6 +76,11 @@ public final class Loader {
 
     /** Returns once every document is durable. After a {@link Failure}, loading the file again is safe. */
     public Progress run() {
+        return run(() -> {});
+    }
+
+    /** The same, with a step between sending the last batch and waiting for it. */
+    Progress run(Runnable afterLastBatch) {
         file.read(new RowSink() {
             @Override
             public void document(long line, String id, byte[] json) {
@@ -123,6 +114,7 @@ public final class Loader {
             }
         });
         send();
+        afterLastBatch.run();
         while (!inFlight.isEmpty()) {
             awaitOldest();
         }

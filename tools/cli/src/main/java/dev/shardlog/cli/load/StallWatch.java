@@ -1,7 +1,5 @@
 package dev.shardlog.cli.load;
 
-import dev.shardlog.client.AckListener;
-import dev.shardlog.protocol.Ack;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -11,10 +9,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 
 /**
- * Waits for a batch for as long as any write is acknowledged. On a narrow link its last part can lie behind all later batches. A shard
- * that takes nothing soon stops the others too, since only so much is in flight.
+ * Waits for a batch for as long as any write is acknowledged. It may lie behind many others.
  */
-final class StallWatch implements AckListener {
+final class StallWatch {
     private final Duration patience;
     private final LongSupplier nowNs;
     private volatile long progressNs;
@@ -24,8 +21,7 @@ final class StallWatch implements AckListener {
         this.nowNs = nowNs;
     }
 
-    @Override
-    public void acked(int write, Ack ack) {
+    void noteProgress() {
         progressNs = nowNs.getAsLong();
     }
 

@@ -136,15 +136,16 @@ class LoaderTest {
         assertThat(rejections).containsExactly("2: an id must have 1 to 512 bytes, not 513");
     }
 
-    private static CheckedAppend asking(Function<List<Ack>, CompletableFuture<Rejections>> ask, Duration patience) {
-        return new CheckedAppend(
-                writes -> completedFuture(Collections.nCopies(writes.size(), new Ack(0, 0, 0))), ask, patience);
+    private static Function<List<Write>, CompletableFuture<Rejections>> asking(
+            Function<List<Ack>, CompletableFuture<Rejections>> ask, Duration patience) {
+        CheckedAppend checked = new CheckedAppend(ask, patience);
+        return writes -> checked.check(completedFuture(Collections.nCopies(writes.size(), new Ack(0, 0, 0))));
     }
 
     @Test
     void silentIndexersAreWaitedForOnceAndDoNotStopTheLoad() throws IOException {
         List<CompletableFuture<Rejections>> asked = new CopyOnWriteArrayList<>();
-        CheckedAppend append = asking(
+        var append = asking(
                 acks -> {
                     asked.add(new CompletableFuture<>());
                     return asked.getLast();
@@ -166,7 +167,7 @@ class LoaderTest {
     void aBrokenConnectionLeavesNoRowUnchecked() {
         AtomicLong asked = new AtomicLong();
         Rejections found = new Rejections(List.of(new Rejections.Rejection(0, "it does not fit")), 0);
-        CheckedAppend append = asking(
+        var append = asking(
                 acks -> asked.incrementAndGet() == 1 ? failedFuture(Failure.unknown("reset")) : completedFuture(found),
                 Duration.ofMinutes(1));
         assertThat(append.apply(ONE_WRITE).join()).isEqualTo(found);

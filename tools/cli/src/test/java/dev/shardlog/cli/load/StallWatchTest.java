@@ -3,7 +3,6 @@ package dev.shardlog.cli.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shardlog.protocol.Ack;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +24,7 @@ class StallWatchTest {
                         return "done";
                     }
                     if (seconds <= busyUntil) {
-                        watch.acked(0, new Ack(0, 0, 0));
+                        watch.noteProgress();
                     }
                 }
                 throw new TimeoutException();

@@ -1,0 +1,190 @@
+package dev.shardlog.indexer.replay;
+
+import dev.shardlog.cluster.Base;
+import dev.shardlog.cluster.Bases;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.indexer.resources.IndexerContext;
+import dev.shardlog.log.Chain;
+import dev.shardlog.query.messages.ChangeMessages;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a few {@link ChangeReplay}s, for the readers of changes that are behind what replicas keep in memory. It lives on the loop. */
+public final class ChangeReplays {
+    private static final Logger LOG = LoggerFactory.getLogger(ChangeReplays.class);
+    private static final int MOST = 4;
+
+    /** Skipping fewer positions than this costs less than fetching a base. */
+    private static final long WORTH_A_BASE = 200_000;
+
+    private static final int MOST_UNUSABLE = 256;
+    private static final Duration LONGEST_POLL = Duration.ofSeconds(1);
+    private static final Duration IDLE = Duration.ofSeconds(60);
+
+    /** One that has not been asked for this long gives way to a new one. */
+    private static final Duration GIVES_WAY_AFTER = Duration.ofSeconds(3);
+
+    private final IndexerContext around;
+    private final Loop loop;
+    private final Worker worker;
+
+    /** By folder. */
+    private final NavigableMap<Integer, ChangeReplay> running = new TreeMap<>();
+
+    /** The manifests of the bases that have lately failed to open. */
+    private final Deque<String> unusable = new ArrayDeque<>();
+
+    public ChangeReplays(IndexerContext around) {
+        this.around = around;
+        this.loop = around.loop();
+        this.worker = loop.worker("changes");
+        // An earlier process may have left files.
+        loop.detach(worker.run(() -> delete(folders().boxed().toList())));
+    }
+
+    private static IntStream folders() {
+        return IntStream.range(Replays.FOLDER - MOST, Replays.FOLDER);
+    }
+
+    public CompletableFuture<ChangeMessages.Page> read(ChangeMessages.Read asked) {
+        ChangeReplay replay = choose(around.metadata().state(), asked);
+        replay.usedNs = loop.nowNs();
+        CompletableFuture<ChangeMessages.Page> page = replay.read(asked);
+        CompletableFuture<ChangeMessages.Page> answer = new CompletableFuture<>();
+        Loop.Timer timer = loop.schedule(
+                LONGEST_POLL, () -> answer.complete(new ChangeMessages.Page(around.name(), List.of(), asked.from())));
+        loop.after(page, timer::cancel);
+        loop.when(
+                page,
+                found -> {
+                    if (found.next() == asked.from()) {
+                        replay.noteBehind(asked.shard());
+                    }
+                    answer.complete(found);
+                },
+                failure -> {
+                    Base base = replay.base;
+                    if (end(replay)
+                            && base != null
+                            && replay.hasFailedToOpen()
+                            && failure.kind() == Failure.Kind.GONE) {
+                        unusable.addLast(base.manifest());
+                        if (unusable.size() > MOST_UNUSABLE) {
+                            unusable.removeFirst();
+                        }
+                    }
+                    // The next attempt finds another base, or that none is left.
+                    answer.completeExceptionally(Failure.retryable(failure.getMessage()));
+                });
+        return answer;
+    }
+
+    /** The nearest that is running, unless a base is much nearer. */
+    private ChangeReplay choose(ClusterState state, ChangeMessages.Read asked) {
+        Chain chain = state.shard(asked.shard()).chain();
+        // Replicas may have applied part of a gap, so no replay crosses one.
+        LongPredicate leadsThere = start -> start >= chain.head()
+                && start <= asked.from()
+                && chain.writesBetween(start, asked.from()) == asked.from() - start;
+        ChangeReplay nearest = running.values().stream()
+                .filter(replay -> leadsThere.test(replay.reachOf(asked.shard())))
+                .max(Comparator.comparingLong(replay -> replay.reachOf(asked.shard())))
+                .orElse(null);
+        Partition partition = state.layout().partitions().stream()
+                .filter(each -> each.has(asked.shard()))
+                .findFirst()
+                .orElseThrow();
+        Base base = Stream.concat(
+                        Bases.of(state).ofShard(asked.shard()).stream(),
+                        Stream.ofNullable(Base.ofSnapshot(state, partition, 0, 0)))
+                .filter(each -> !unusable.contains(each.manifest()) && leadsThere.test(each.positionOf(asked.shard())))
+                .max(Comparator.comparingLong(each -> each.positionOf(asked.shard())))
+                .orElse(null);
+        if (nearest != null
+                && (base == null || base.positionOf(asked.shard()) - nearest.reachOf(asked.shard()) <= WORTH_A_BASE)) {
+            return nearest;
+        }
+        if (base == null && !leadsThere.test(0)) {
+            throw new Failure(
+                    Failure.Kind.GONE,
+                    "the changes of shard " + asked.shard() + " at position " + asked.from()
+                            + " are no longer kept; begin again from an export");
+        }
+        return start(base, base == null ? partition.shards() : base.shards());
+    }
+
+    private ChangeReplay start(@Nullable Base base, List<Integer> shards) {
+        if (running.size() == MOST) {
+            running.values().stream()
+                    .min(Comparator.comparingLong(replay -> replay.usedNs - loop.nowNs()))
+                    .filter(idlest -> loop.hasElapsed(idlest.usedNs, GIVES_WAY_AFTER))
+                    .ifPresent(this::end);
+        }
+        int folder = folders()
+                .filter(each -> !running.containsKey(each))
+                .findFirst()
+                .orElseThrow(() -> new Failure(
+                        Failure.Kind.OVERLOADED,
+                        around.name() + " runs " + MOST + " replays for other readers of changes"));
+        ChangeReplay replay = new ChangeReplay(around, new ScratchCopy(around, worker, folder), base, shards);
+        running.put(folder, replay);
+        watch(replay);
+        return replay;
+    }
+
+    private void watch(ChangeReplay replay) {
+        loop.schedule(IDLE.dividedBy(4), () -> {
+            if (loop.hasElapsed(replay.usedNs, IDLE)) {
+                var _ = end(replay);
+            } else {
+                watch(replay);
+            }
+        });
+    }
+
+    /** Returns whether it was running. */
+    private boolean end(ChangeReplay replay) {
+        List<Integer> folder = running.keySet().stream()
+                .filter(each -> replay.equals(running.get(each)))
+                .toList();
+        if (folder.isEmpty()) {
+            return false;
+        }
+        running.remove(folder.getFirst());
+        replay.close();
+        loop.detach(worker.run(() -> delete(folder)));
+        return true;
+    }
+
+    private Done delete(List<Integer> ids) {
+        try {
+            for (int id : around.folders().list()) {
+                if (ids.contains(id)) {
+                    around.folders().delete(id);
+                }
+            }
+        } catch (IOException | UncheckedIOException trouble) {
+            LOG.warn("cannot delete the files of a replay: {}", trouble.toString());
+        }
+        return Done.DONE;
+    }
+}

@@ -1,0 +1,136 @@
+package dev.shardlog.cli.load;
+
+import static dev.shardlog.client.api.HttpApi.await;
+
+import dev.shardlog.cli.common.CliCommand;
+import dev.shardlog.cli.common.ClusterAccess;
+import dev.shardlog.client.api.Export;
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.zip.GZIPOutputStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The file appears only once it is whole and synced. If a replica loses its part of the view, the export begins again. */
+@Command(
+        name = "export",
+        description = "Write one view of an index, with its mapping and settings, to a file for load.")
+public final class ExportCommand extends CliCommand {
+    private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final int MOST_ATTEMPTS = 5;
+    private static final int BUFFER = 1 << 16;
+
+    /** How long a part's replica may be silent before another view is taken. The other parts are kept for longer. */
+    private static final Duration PAGE_PATIENCE = Duration.ofSeconds(15);
+
+    @Mixin
+    private ClusterAccess cluster = new ClusterAccess();
+
+    @Parameters(index = "0", paramLabel = "INDEX", description = "An index, or an alias of one.")
+    private String index = "";
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "Must not exist. It is gzipped if it ends in .gz.")
+    private Path file = Path.of("");
+
+    private record Page(String part, int number, CompletableFuture<byte[]> lines) {}
+
+    @Override
+    protected void run(PrintWriter out) throws IOException, InterruptedException {
+        if (Files.exists(file)) {
+            throw Failure.invalid(file + " exists already");
+        }
+        Path draft = file.resolveSibling(file.getFileName() + ".partial");
+        try (HttpApi api = new HttpApi(cluster.urls(), cluster.token(), cluster.trust());
+                FileChannel channel = FileChannel.open(draft, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (channel.tryLock() == null) {
+                throw Failure.invalid("another export is writing " + draft);
+            }
+            try {
+                export(api, channel, draft, out);
+            } finally {
+                Files.deleteIfExists(draft);
+            }
+        }
+    }
+
+    private void export(HttpApi api, FileChannel channel, Path draft, PrintWriter out)
+            throws IOException, InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            Export export = persist(Loader.PATIENCE, api.export(index), () -> api.export(index));
+            try {
+                long documents = write(api, export, Channels.newOutputStream(channel.truncate(0)));
+                channel.force(true);
+                Files.move(draft, file);
+                out.printf(
+                        Locale.ROOT,
+                        "Exported %,d documents of %s to %s, with each shard's writes below:%n",
+                        documents,
+                        export.index(),
+                        file);
+                export.positions()
+                        .forEach((shard, position) -> out.println("  shard " + shard + " at position " + position));
+                return;
+            } catch (Failure lost) {
+                if (attempt == MOST_ATTEMPTS || !(lost.isTransient() || lost.kind() == Failure.Kind.NOT_FOUND)) {
+                    throw lost;
+                }
+                warn("beginning again with a new view: " + lost.getMessage());
+            }
+        }
+    }
+
+    /** It takes a page of each part in turn, so that all replicas work at once and none is left idle for long. */
+    private long write(HttpApi api, Export export, OutputStream bytes) throws IOException, InterruptedException {
+        OutputStream lines = file.toString().endsWith(".gz") ? new GZIPOutputStream(bytes, BUFFER) : bytes;
+        lines.write(ExportFile.firstLine(export));
+        Deque<Page> asked = new ArrayDeque<>();
+        export.parts().forEach(part -> asked.add(new Page(part, 0, api.exportPage(part, 0))));
+        long documents = 0;
+        while (!asked.isEmpty()) {
+            Page page = asked.removeFirst();
+            byte[] body = persist(PAGE_PATIENCE, page.lines(), () -> api.exportPage(page.part(), page.number()));
+            if (body.length > 0) {
+                asked.add(new Page(page.part(), page.number() + 1, api.exportPage(page.part(), page.number() + 1)));
+            }
+            for (byte each : body) {
+                documents += each == '\n' ? 1 : 0;
+            }
+            lines.write(body);
+        }
+        lines.write(ExportFile.lastLine(documents));
+        if (lines instanceof GZIPOutputStream gzip) {
+            gzip.finish();
+        }
+        return documents;
+    }
+
+    private static <T> T persist(Duration patience, CompletableFuture<T> first, Supplier<CompletableFuture<T>> again)
+            throws InterruptedException {
+        long beganNs = System.nanoTime();
+        for (CompletableFuture<T> call = first; ; call = again.get()) {
+            try {
+                return await(call);
+            } catch (Failure failure) {
+                if (!failure.isTransient() || System.nanoTime() - beganNs >= patience.toNanos()) {
+                    throw failure;
+                }
+                Thread.sleep(PAUSE);
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package dev.shardlog.cli.load;
+
+import static dev.shardlog.client.api.HttpApi.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.client.NamedProducer;
+import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.client.ShardlogClient;
+import dev.shardlog.client.api.Rejections;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One load under the name of a producer, which it leaves behind only if it is interrupted. */
+final class ResumedLoad {
+    private static final ProducerOptions TAKING = ProducerOptions.DEFAULT.withPatience(Loader.PATIENCE);
+
+    /** @param resumed how many of the documents an earlier run had loaded */
+    record Result(Loader loader, Loader.Progress done, long resumed) {}
+
+    private final ShardlogClient client;
+    private final IndexMapping target;
+    private final String index;
+    private final String name;
+    private final Loader.Listener listener;
+    private @Nullable DryRun judge;
+    private long resumed;
+
+    /** The index must have been read for the last time, since a load into a deleted one of the same name has left nothing. */
+    ResumedLoad(ShardlogClient client, IndexMapping target, String index, Path file, Loader.Listener listener)
+            throws IOException {
+        this.client = client;
+        this.target = target;
+        this.index = index;
+        this.listener = listener;
+        String identity = String.join(
+                "\n",
+                index,
+                target.generation(),
+                file.toRealPath().toString(),
+                Files.size(file) + " " + Files.getLastModifiedTime(file));
+        this.name = "load-" + UUID.nameUUIDFromBytes(identity.getBytes(UTF_8));
+    }
+
+    Result run(Rows rows, boolean fromStart) {
+        NamedProducer producer = take();
+        boolean hasEarlierRun = producer.sequence() > 0 || producer.pending().isPresent();
+        if (hasEarlierRun && (fromStart || target.generation().isEmpty())) {
+            return startOver(rows);
+        }
+        if (hasEarlierRun) {
+            listener.note("going on where an interrupted load of this file stopped; --from-start loads it all again");
+        }
+        try {
+            return load(producer, rows);
+        } catch (Failure stopped) {
+            if (!stopped.label().equals(ResumedAppend.DIFFERS)) {
+                throw stopped;
+            }
+            listener.note(stopped.getMessage() + ", so the load starts over");
+            return startOver(rows);
+        }
+    }
+
+    private NamedProducer take() {
+        try {
+            return await(client.takeProducer(name, TAKING));
+        } catch (Failure refused) {
+            if (refused.kind() != Failure.Kind.GONE) {
+                throw refused;
+            }
+            target.deleteProducer(name);
+            return await(client.takeProducer(name, TAKING));
+        }
+    }
+
+    private Result startOver(Rows rows) {
+        target.deleteProducer(name);
+        return load(take(), rows);
+    }
+
+    private Result load(NamedProducer producer, Rows rows) {
+        resumed = 0;
+        StallWatch stalls = new StallWatch(Loader.PATIENCE, System::nanoTime);
+        ResumedAppend batches = new ResumedAppend(
+                (sequence, writes) ->
+                        producer.append(sequence, writes).whenComplete((acks, error) -> stalls.noteProgress()),
+                producer.sequence(),
+                producer.pending().orElse(producer.sequence()));
+        CheckedAppend checked = new CheckedAppend(client.http()::rejections);
+        Loader loader = new Loader(
+                writes -> batches.add(writes).map(checked::check).orElseGet(() -> judgeSkipped(writes)),
+                stalls,
+                index,
+                rows,
+                listener);
+        Loader.Progress done;
+        try {
+            done = loader.run(batches::end);
+        } catch (Failure stopped) {
+            if (loader.hasSentAny() && !stopped.label().equals(ResumedAppend.DIFFERS)) {
+                listener.note(
+                        "the load stopped part of the way; running it again goes on from there, and doubles nothing");
+            }
+            throw stopped;
+        }
+        try {
+            target.deleteProducer(name);
+        } catch (Failure away) {
+            listener.note("the producer " + name + " is left, so loading this file again needs --from-start: "
+                    + away.getMessage());
+        }
+        return new Result(loader, done, resumed);
+    }
+
+    /** The indexers no longer tell which of these they refused. */
+    private CompletableFuture<Rejections> judgeSkipped(List<Write> writes) {
+        resumed += writes.size();
+        judge = judge != null ? judge : new DryRun(target.mapping(), new PrintWriter(Writer.nullWriter()));
+        return judge.apply(writes);
+    }
+}
