@@ -2,6 +2,10 @@ package dev.shardlog.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.query.aggregations.Aggregation;
+import dev.shardlog.query.aggregations.Recount;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.IndexerMessages.Part;
@@ -42,6 +46,8 @@ final class Rounds {
     private final boolean late;
 
     private final List<GroupSearch> groups;
+    private final Map<GroupSearch, FetchPhase> fetches = new LinkedHashMap<>();
+    private @Nullable Statistics statistics;
 
     /** @param groups each with its replicas in the order to ask them. All rounds keep to it, and so find caches warm */
     Rounds(
@@ -86,40 +92,60 @@ final class Rounds {
     }
 
     /** Takes a round to learn the statistics, if the search needs them and no one indexer has them all. */
-    CompletableFuture<List<Part>> run() {
+    CompletableFuture<Rounds> run() {
         if (groups.size() == 1 || !search.needsStatistics()) {
-            return find(null);
+            return find(groups, search.aggregations());
         }
         return Futures.all(groups.stream().map(group -> group.survey(search)).toList())
-                .thenCompose(counts -> find(Statistics.sum(counts)));
+                .thenCompose(counts -> {
+                    statistics = Statistics.sum(counts);
+                    return find(groups, search.aggregations());
+                });
     }
 
-    private CompletableFuture<List<Part>> find(@Nullable Statistics statistics) {
-        return Futures.all(groups.stream()
-                        .map(group -> group.find(brief, statistics))
-                        .toList())
-                .thenCompose(found -> complete(groups.stream()
-                        .map(group -> new FetchPhase(group, search, brief, statistics))
-                        .toList()));
+    /** What has been found, group by group. */
+    List<Part> parts() {
+        List<Part> parts = new ArrayList<>();
+        groups.forEach(group -> parts.addAll(group.parts()));
+        return parts;
+    }
+
+    /** Each group in doubt searches again in whole, so that its hits and all its counts still come from one view. */
+    CompletableFuture<Rounds> recount(Recount recount) {
+        return find(
+                recount.parts().stream()
+                        .mapToObj(place -> groups.get(place / search.scopes().size()))
+                        .distinct()
+                        .toList(),
+                recount.aggregations());
+    }
+
+    private CompletableFuture<Rounds> find(List<GroupSearch> asked, List<Aggregation> aggregations) {
+        Search whole = search.withAggregations(aggregations);
+        Search first = brief.withAggregations(aggregations);
+        List<CompletableFuture<Done>> answers = new ArrayList<>(asked.size());
+        for (GroupSearch group : asked) {
+            fetches.put(group, new FetchPhase(group, whole, first, statistics));
+            answers.add(group.find(first, statistics));
+        }
+        return Futures.all(answers).thenCompose(found -> complete());
     }
 
     /** Documents may change between rounds and let other hits in, so it judges again until nothing is lacking. */
-    private CompletableFuture<List<Part>> complete(List<FetchPhase> fetches) {
-        List<Part> parts = new ArrayList<>();
-        groups.forEach(group -> parts.addAll(group.parts()));
+    private CompletableFuture<Rounds> complete() {
         if (!late && brief.fetch().to() == search.page().top()) {
-            return completedFuture(parts);
+            return completedFuture(this);
         }
-        List<Ranking.Ranked> best = Ranking.best(search, parts);
+        List<Ranking.Ranked> best = Ranking.best(search, parts());
         List<CompletableFuture<Done>> asked = new ArrayList<>();
-        for (FetchPhase fetch : fetches) {
+        for (FetchPhase fetch : fetches.values()) {
             if (late) {
                 fetch.completeLate(best, asked);
             } else {
                 fetch.complete(best, asked);
             }
         }
-        return asked.isEmpty() ? completedFuture(parts) : Futures.all(asked).thenCompose(done -> complete(fetches));
+        return asked.isEmpty() ? completedFuture(this) : Futures.all(asked).thenCompose(done -> complete());
     }
 
     /**

@@ -76,7 +76,7 @@ final class Scatter {
         }
     }
 
-    CompletableFuture<List<IndexerMessages.Part>> search(ClusterState state, Search search, Caller caller) {
+    CompletableFuture<Rounds> search(ClusterState state, Search search, Caller caller) {
         ReplicaSelector selector = selectorOf(caller.parameters().token());
         if (caller.pin() != null) {
             return new Rounds(state, selector, caller.pin().groups(), search, caller).run();

@@ -1,5 +1,7 @@
 package dev.shardlog.query;
 
+import dev.shardlog.query.aggregations.Recount;
+import org.jspecify.annotations.Nullable;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.aggregations.AggregationMerger;
 import dev.shardlog.query.hits.HitWriter;
@@ -15,9 +17,9 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The answer to a search, merged from what the indexers found.
  *
- * @param improvable whether more buckets from the indexers could change it
+ * @param recount null unless more buckets from the indexers could change it
  */
-record SearchReply(JsonReply reply, boolean improvable) {
+record SearchReply(JsonReply reply, @Nullable Recount recount) {
     /** A guess at the work of merging and wording a hit, besides its source. */
     private static final int BYTES_PER_HIT = 32;
 
@@ -42,7 +44,7 @@ record SearchReply(JsonReply reply, boolean improvable) {
         if (caller.parameters().totalAsNumber()) {
             found.put("total", found.at("/total/value").asLong(-1));
         }
-        return new SearchReply(new JsonReply(200, hits.write(json)), merger.isImprovable());
+        return new SearchReply(new JsonReply(200, hits.write(json)), merger.recount(search.aggregations(), parts.size()));
     }
 
     static long total(List<IndexerMessages.Part> parts) {

@@ -2,6 +2,7 @@ package dev.shardlog.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.query.aggregations.Recount;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
@@ -40,13 +41,17 @@ public final class Searching {
     private static final int PLANS = 3;
 
     /** A request, as parsed for these indexes, and what the indexers found for it. */
-    private record Found(SearchRequest request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
+    private record Found(SearchRequest request, Scatter.Caller caller, Rounds rounds) {}
 
     /** A request that has been sent before its state was confirmed. */
     private record Guess(List<Mapping> indexes, CompletableFuture<Found> found) {}
 
     private record Result(
-            ClusterState state, SearchRequest request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
+            ClusterState state, SearchRequest request, Scatter.Caller caller, Rounds rounds) {
+ List<IndexerMessages.Part> parts() {
+ return rounds.parts();
+}
+}
 
     private interface Parser {
         SearchRequest apply(List<Mapping> indexes, ObjectNode body, long nowMillis, SearchMemory.Reservation memory);
@@ -145,30 +150,38 @@ public final class Searching {
     private CompletableFuture<JsonReply> search(Run run, long startNs) {
         return run.answer(result -> {
             Search search = result.request().search();
-            return word(result, result.parts(), startNs)
-                    .thenCompose(first -> !first.improvable()
-                                    || result.caller().timedOut().get()
-                            ? completedFuture(first)
-                            : scatter.search(
-                                            result.state(),
-                                            search.withAggregations(SpareBuckets.thorough(search.aggregations())),
-                                            result.caller())
-                                    .thenCompose(parts -> word(result, parts, startNs))
-                                    .exceptionally(error -> {
-                                        // If so many buckets pass a limit, the first answer stands, with its error
-                                        // bounds.
-                                        Failure failure = Failure.of(error);
-                                        if (failure.kind() != Failure.Kind.INVALID
-                                                && failure.kind() != Failure.Kind.TOO_LARGE) {
-                                            throw failure;
-                                        }
-                                        return first;
-                                    }))
+            return word(result, startNs)
+                    .thenCompose(first -> settle(result, first, false, startNs))
                     .thenCompose(worded -> search.page().collapse() != null
                                     && search.page().collapse().expands()
                             ? expand(run, result, worded.reply(), startNs)
                             : completedFuture(worded.reply()));
         });
+    }
+
+    /** Asks first for just the counts in doubt. If documents change meanwhile, that may raise new doubts. */
+    private CompletableFuture<SearchReply> settle(Result result, SearchReply worded, boolean again, long startNs) {
+        Recount needed = worded.recount();
+        if (needed == null || result.caller().timedOut().get()) {
+            return completedFuture(worded);
+        }
+        Recount thorough = Recount.thorough(
+                result.request().search().aggregations(), result.parts().size());
+        Recount asked = again ? thorough : needed;
+        return result.rounds()
+                .recount(asked)
+                .thenCompose(recounted -> word(result, startNs))
+                .thenCompose(better -> asked.equals(thorough)
+                        ? completedFuture(better)
+                        : settle(result, better, true, startNs))
+                .exceptionally(error -> {
+                    // If so many buckets pass a limit, the earlier answer stands, with its error bounds.
+                    Failure failure = Failure.of(error);
+                    if (failure.kind() != Failure.Kind.INVALID && failure.kind() != Failure.Kind.TOO_LARGE) {
+                        throw failure;
+                    }
+                    return worded;
+                });
     }
 
     private CompletableFuture<JsonReply> expand(Run run, Result result, JsonReply collapsed, long startNs) {
@@ -193,7 +206,8 @@ public final class Searching {
                         }));
     }
 
-    private CompletableFuture<SearchReply> word(Result result, List<IndexerMessages.Part> parts, long startNs) {
+    private CompletableFuture<SearchReply> word(Result result, long startNs) {
+        List<IndexerMessages.Part> parts = result.parts();
         long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
         boolean timedOut = result.caller().timedOut().get();
         if (timedOut && !result.caller().parameters().allowsPartialResults()) {
@@ -269,7 +283,7 @@ public final class Searching {
                                             : find(state, indexes));
                     return answer.thenApply(found -> {
                         found.caller().lagMillis().accumulate(dated.ageMillis());
-                        return new Result(state, found.request(), found.caller(), found.parts());
+                        return new Result(state, found.request(), found.caller(), found.rounds());
                     });
                 });
             });
@@ -325,7 +339,7 @@ public final class Searching {
                                     }
                                     return scatter.search(state, search.withAggregations(thin), caller);
                                 })
-                                .thenApply(parts -> new Found(request, caller, parts));
+                                .thenApply(rounds -> new Found(request, caller, rounds));
                     });
         }
     }

@@ -1,5 +1,8 @@
 package dev.shardlog.index.aggregations;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.ArrayList;
 import dev.shardlog.index.aggregations.Bucketing.Chosen;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.aggregations.Aggregation;
@@ -61,13 +64,26 @@ final class TermsAggregator {
         long error = worstFirst.size() > wanted
                 ? Math.max(1, worstFirst.remove().counted().documents())
                 : 0;
-        List<Chosen> kept = worstFirst.stream().sorted(order).toList();
-        aggregator.budget.countBuckets(kept.size());
+        List<Chosen> kept = new ArrayList<>(worstFirst);
+        Set<Key> lacking = new LinkedHashSet<>(terms.sought());
+        if (!lacking.isEmpty()) {
+            kept.forEach(bucket -> lacking.remove(bucket.counted().key()));
+            counts.forEach((number, count) -> {
+                if (lacking.remove(source.grouping().keyOf(number))) {
+                    kept.add(source.choose(number, count));
+                }
+                return 1;
+            });
+        }
+        kept.sort(order);
+        aggregator.budget.countBuckets(kept.size() + lacking.size());
         long others = counts.sum()
                 - kept.stream()
                         .mapToLong(bucket -> bucket.counted().documents())
                         .sum();
-        return new Buckets(source.descend(kept, children, docs), others, error);
+        List<Buckets.Bucket> buckets = source.descend(kept, children, docs);
+        lacking.forEach(key -> buckets.add(new Buckets.Bucket(key, 0, List.of())));
+        return new Buckets(buckets, others, error);
     }
 
     private static Counts count(Bucketing source, TermsAggregation terms, Matches docs) throws IOException {

@@ -237,7 +237,7 @@ class SketchedSearchTest {
                                 List.of(commonest),
                                 TOP,
                                 TOP,
-                                null))
+ null, List.of()))
                 .map(shape -> new Aggregation("a", shape, List.of()))
                 .toList();
         Search search = new Search(

@@ -1,5 +1,8 @@
 package dev.shardlog.query.aggregations;
 
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.BitSet;
 import dev.shardlog.query.hits.HitWriter;
 import dev.shardlog.query.model.SearchMemory;
 import java.util.List;
@@ -25,7 +28,15 @@ public final class AggregationMerger {
     private final boolean typedKeys;
     private final SearchMemory.Reservation memory;
     private int buckets;
-    private boolean improvable;
+
+    /** How many aggregations the one being written lies within. */
+    private int depth = -1;
+
+    /** For each aggregation in doubt, the one that would settle it. */
+    private final Map<Aggregation.Shape, Aggregation.Shape> settling = new IdentityHashMap<>(2);
+
+    private final BitSet doubtedParts = new BitSet();
+    private boolean doubtedWithin;
 
     public AggregationMerger(boolean typedKeys, HitWriter hits, SearchMemory.Reservation memory) {
         this.hits = hits;
@@ -33,17 +44,33 @@ public final class AggregationMerger {
         this.typedKeys = typedKeys;
     }
 
-    /** Whether the buckets that a thorough search would add could change what was written. */
-    public boolean isImprovable() {
-        return improvable;
+    /** Null unless more buckets could change what was written for these aggregations, from so many parts. */
+    public @Nullable Recount recount(List<Aggregation> aggregations, int parts) {
+        if (settling.isEmpty()) {
+            return null;
+        }
+        // One within another has other values in doubt for each bucket, and not every part has that bucket.
+        if (doubtedWithin) {
+            return Recount.thorough(aggregations, parts);
+        }
+        return new Recount(
+                aggregations.stream()
+                        .map(each -> new Aggregation(
+                                each.name(), settling.getOrDefault(each.shape(), each.shape()), each.children(), each.meta()))
+                        .toList(),
+                doubtedParts);
     }
 
-    void markImprovable() {
-        improvable = true;
+    /** @param parts the places, among those that {@code shape} was given to merge, of those that must count {@code better} */
+    void doubt(Aggregation.Shape shape, Aggregation.Shape better, BitSet parts) {
+        settling.put(shape, better);
+        doubtedParts.or(parts);
+        doubtedWithin |= depth > 0;
     }
 
     /** @param parts for each part, a result for each aggregation */
     public void write(ObjectNode into, List<Aggregation> aggregations, List<List<Partial>> parts) {
+        depth++;
         for (int i = 0; i < aggregations.size(); i++) {
             Aggregation aggregation = aggregations.get(i);
             List<Partial> results = at(i, parts);
@@ -59,6 +86,7 @@ public final class AggregationMerger {
             aggregation.shape().merge(this, json, aggregation.children(), results);
             memory.add(-sumBytes);
         }
+        depth--;
     }
 
     void countObjects(int count) {

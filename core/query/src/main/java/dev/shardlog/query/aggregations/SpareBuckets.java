@@ -10,7 +10,7 @@ public final class SpareBuckets {
     private SpareBuckets() {}
 
     /** The same aggregations, for when their first buckets did not settle the answer. */
-    public static List<Aggregation> thorough(List<Aggregation> aggregations) {
+    static List<Aggregation> thorough(List<Aggregation> aggregations) {
         return with(aggregations, TermsAggregation::thoroughCandidates);
     }
 

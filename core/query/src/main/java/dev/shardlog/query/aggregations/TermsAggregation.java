@@ -2,6 +2,10 @@ package dev.shardlog.query.aggregations;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.BitSet;
+import java.util.ArrayList;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.query.aggregations.Buckets.Bucket;
@@ -23,6 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param candidates how many buckets each indexer returns at first
  * @param thoroughCandidates how many it returns if those did not settle the answer
+ * @param sought values whose buckets each indexer returns besides, even if they are empty
  */
 @WireName("Terms")
 public record TermsAggregation(
@@ -33,7 +38,8 @@ public record TermsAggregation(
         List<BucketOrder> order,
         int candidates,
         int thoroughCandidates,
-        @Nullable TermFilter filter)
+        @Nullable TermFilter filter,
+ List<Key> sought)
         implements Aggregation.Shape {
     private static final int THOROUGH_CANDIDATES = 20_000;
 
@@ -47,7 +53,11 @@ public record TermsAggregation(
     }
 
     TermsAggregation withCandidates(int count) {
-        return new TermsAggregation(column, missing, size, minDocuments, order, count, thoroughCandidates, filter);
+        return new TermsAggregation(column, missing, size, minDocuments, order, count, thoroughCandidates, filter, sought);
+    }
+
+    private TermsAggregation seeking(List<Key> keys) {
+        return new TermsAggregation(column, missing, size, minDocuments, order, candidates, thoroughCandidates, filter, keys);
     }
 
     /** The order of buckets, as far as it is known without their children. */
@@ -108,7 +118,7 @@ public record TermsAggregation(
                 order.isEmpty() ? List.of(first) : order,
                 canChoose ? candidates : Integer.MAX_VALUE,
                 canChoose ? thorough : Integer.MAX_VALUE,
-                TermFilter.parse(column, body));
+                TermFilter.parse(column, body), List.of());
     }
 
     @Override
@@ -146,9 +156,15 @@ public record TermsAggregation(
         long error = keepsCommonest()
                 ? Buckets.among(parts).mapToLong(Buckets::error).sum()
                 : 0;
-        boolean settled = error == 0 || isSettled(shown, sums, error);
+        // The answer is settled if every bucket that is shown is complete, and no other could reach the last of them.
+        long bar = shown.size() == size ? shown.getLast().documents() : minDocuments;
+        List<Key> doubtful = error == 0 || error >= bar ? List.of() : doubtful(sums, error, bar);
+        boolean settled = error == 0 || (error < bar && doubtful.isEmpty());
         if (!settled && canAskForMore()) {
-            merger.markImprovable();
+            merger.doubt(
+                    this,
+                    error < bar ? seeking(doubtful) : withCandidates(thoroughCandidates),
+                    lacking(parts, doubtful));
         }
         long all = Buckets.among(parts).mapToLong(Buckets::otherDocuments).sum()
                 + sums.values().stream().mapToLong(sum -> sum.documents).sum();
@@ -165,11 +181,26 @@ public record TermsAggregation(
         }
     }
 
-    /** Whether every bucket that is shown is complete, and no other could reach the last of them. */
-    private boolean isSettled(List<Bucket> shown, Map<Key, MergedBucket> sums, long error) {
-        long bar = shown.size() == size ? shown.getLast().documents() : minDocuments;
-        return error < bar
-                && sums.values().stream()
-                        .allMatch(sum -> sum.knownError == error || sum.documents + error - sum.knownError < bar);
+    /** The values that some part has left out, and that may reach the bar. */
+    private static List<Key> doubtful(Map<Key, MergedBucket> sums, long error, long bar) {
+        List<Key> keys = new ArrayList<>();
+        sums.forEach((key, sum) -> {
+            if (sum.knownError < error && sum.documents + error - sum.knownError >= bar) {
+                keys.add(key);
+            }
+        });
+        return keys;
+    }
+
+    /** The places of the parts that may have left out one of these values, or any value if there are none. */
+    private static BitSet lacking(List<Partial> parts, List<Key> keys) {
+        Set<Key> wanted = new HashSet<>(keys);
+        BitSet places = new BitSet();
+        for (int place = 0; place < parts.size(); place++) {
+            Buckets part = (Buckets) parts.get(place);
+            long known = part.buckets().stream().filter(bucket -> wanted.contains(bucket.key())).count();
+            places.set(place, part.error() > 0 && (keys.isEmpty() || known < keys.size()));
+        }
+        return places;
     }
 }
