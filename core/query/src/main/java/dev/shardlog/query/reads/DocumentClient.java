@@ -2,6 +2,8 @@ package dev.shardlog.query.reads;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.query.messages.IndexerMessages.Found;
+import java.util.HashMap;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.documents.mapping.Names;
@@ -57,9 +59,33 @@ public final class DocumentClient {
         this.outcomes = new OutcomeFinder(access, network, memory.mostForOne());
     }
 
-    /** A request of one {@link Reader#get}. */
+    /** A request of one {@link Reader#get}. It begins by the names that this node knows, while the metadata confirms them. */
     public CompletableFuture<Got> get(String name, String id) {
-        return read(reader -> reader.get(name, id));
+        return access.begin().thenCompose(known -> {
+            // Being first, it lets the shard's tail and the names share one read of the metadata.
+            Map<String, CompletableFuture<Found>> begun = guess(known, name, id);
+            return attempting(attempt -> attempt.get(name, scope -> {
+                CompletableFuture<Found> early = begun.remove(scope);
+                return early != null ? early : gets.get(scope, id);
+            }));
+        });
+    }
+
+    /** By scope; empty if this state cannot tell. */
+    private Map<String, CompletableFuture<Found>> guess(ClusterState known, String name, String id) {
+        Map<String, CompletableFuture<Found>> begun = new HashMap<>(2);
+        try {
+            String scope = Names.presentScope(known, indexOf(known, name));
+            begun.put(scope, gets.get(scope, id));
+            return begun;
+        } catch (Failure perhapsOutdated) {
+            return begun;
+        }
+    }
+
+    private static String indexOf(ClusterState state, String name) {
+        WriteRules.checkIndex(name);
+        return Names.onlyIndex(state, name);
     }
 
     /** Where callers count the documents that they hold. */
@@ -72,9 +98,11 @@ public final class DocumentClient {
      * name needs that: an alias that replaces the index takes writes before any shard has logged the index's drop.
      */
     public <T> CompletableFuture<T> read(Function<Reader, CompletableFuture<T>> request) {
-        return access.begin()
-                .thenCompose(ready -> access.persist(
-                        () -> access.metadata.confirmed().thenCompose(state -> request.apply(new Attempt(state)))));
+        return access.begin().thenCompose(ready -> attempting(request::apply));
+    }
+
+    private <T> CompletableFuture<T> attempting(Function<Attempt, CompletableFuture<T>> request) {
+        return access.persist(() -> access.metadata.confirmed().thenCompose(state -> request.apply(new Attempt(state))));
     }
 
     /** One attempt at a request, by one state. */
@@ -88,12 +116,13 @@ public final class DocumentClient {
 
         @Override
         public CompletableFuture<Got> get(String name, String id) {
+            return get(name, scope -> gets.get(scope, id));
+        }
+
+        CompletableFuture<Got> get(String name, Function<String, CompletableFuture<Found>> inScope) {
             return completedFuture(name)
-                    .thenApply(asked -> {
-                        WriteRules.checkIndex(asked);
-                        return Names.onlyIndex(state, asked);
-                    })
-                    .thenCompose(index -> gets.get(Names.presentScope(state, index), id)
+                    .thenApply(asked -> indexOf(state, asked))
+                    .thenCompose(index -> inScope.apply(Names.presentScope(state, index))
                             .thenCompose(found -> found.indexExists()
                                     ? completedFuture(new Got(index, found.document()))
                                     : explainAbsence(name, index)));
