@@ -2,11 +2,9 @@ package dev.shardlog.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.query.aggregations.Aggregation;
 import dev.shardlog.query.aggregations.Recount;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.IndexerMessages.Part;
 import dev.shardlog.query.model.SourceFilter;
@@ -16,7 +14,9 @@ import dev.shardlog.query.routing.ReplicaSelector;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Futures;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,8 @@
 package dev.shardlog.query;
 
-import dev.shardlog.query.aggregations.Recount;
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.aggregations.AggregationMerger;
+import dev.shardlog.query.aggregations.Recount;
 import dev.shardlog.query.hits.HitWriter;
 import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.hits.SearchHit;
@@ -11,6 +10,7 @@ import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.plan.Search;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -44,7 +44,8 @@ record SearchReply(JsonReply reply, @Nullable Recount recount) {
         if (caller.parameters().totalAsNumber()) {
             found.put("total", found.at("/total/value").asLong(-1));
         }
-        return new SearchReply(new JsonReply(200, hits.write(json)), merger.recount(search.aggregations(), parts.size()));
+        return new SearchReply(
+                new JsonReply(200, hits.write(json)), merger.recount(search.aggregations(), parts.size()));
     }
 
     static long total(List<IndexerMessages.Part> parts) {

@@ -2,12 +2,12 @@ package dev.shardlog.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.query.aggregations.Recount;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.aggregations.Aggregation;
+import dev.shardlog.query.aggregations.Recount;
 import dev.shardlog.query.aggregations.SpareBuckets;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
@@ -46,12 +46,11 @@ public final class Searching {
     /** A request that has been sent before its state was confirmed. */
     private record Guess(List<Mapping> indexes, CompletableFuture<Found> found) {}
 
-    private record Result(
-            ClusterState state, SearchRequest request, Scatter.Caller caller, Rounds rounds) {
- List<IndexerMessages.Part> parts() {
- return rounds.parts();
-}
-}
+    private record Result(ClusterState state, SearchRequest request, Scatter.Caller caller, Rounds rounds) {
+        List<IndexerMessages.Part> parts() {
+            return rounds.parts();
+        }
+    }
 
     private interface Parser {
         SearchRequest apply(List<Mapping> indexes, ObjectNode body, long nowMillis, SearchMemory.Reservation memory);
@@ -171,9 +170,8 @@ public final class Searching {
         return result.rounds()
                 .recount(asked)
                 .thenCompose(recounted -> word(result, startNs))
-                .thenCompose(better -> asked.equals(thorough)
-                        ? completedFuture(better)
-                        : settle(result, better, true, startNs))
+                .thenCompose(better ->
+                        asked.equals(thorough) ? completedFuture(better) : settle(result, better, true, startNs))
                 .exceptionally(error -> {
                     // If so many buckets pass a limit, the earlier answer stands, with its error bounds.
                     Failure failure = Failure.of(error);

@@ -126,7 +126,8 @@ class RecountTest {
                             .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
                             .limit(10)
                             .toList());
-            assertThat(answer.at("/aggregations/a/doc_count_error_upper_bound").longValue()).isZero();
+            assertThat(answer.at("/aggregations/a/doc_count_error_upper_bound").longValue())
+                    .isZero();
             assertThat(answer.at("/hits/hits").findValues("n")).hasSize(20);
         }
         assertThat(sent).anyMatch(search -> !termsOf(search).sought().isEmpty());

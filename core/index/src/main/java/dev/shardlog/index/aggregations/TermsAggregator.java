@@ -1,8 +1,5 @@
 package dev.shardlog.index.aggregations;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.ArrayList;
 import dev.shardlog.index.aggregations.Bucketing.Chosen;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.aggregations.Aggregation;
@@ -11,9 +8,12 @@ import dev.shardlog.query.aggregations.TermsAggregation;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Computes a {@code terms}: the buckets that may be shown, and a bound on the rest. */

@@ -208,7 +208,8 @@ final class RandomSearches {
                                 Statistic.COUNT)),
                         1 + random.nextInt(8),
                         100,
- null, List.of());
+                        null,
+                        List.of());
         };
         boolean nests = depth > 0 && !(shape instanceof MetricAggregation) && random.nextInt(3) == 0;
         return new Aggregation("a", shape, nests ? some(2, () -> aggregation(depth - 1, filters)) : List.of());

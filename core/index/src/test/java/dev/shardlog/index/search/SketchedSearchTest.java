@@ -237,7 +237,8 @@ class SketchedSearchTest {
                                 List.of(commonest),
                                 TOP,
                                 TOP,
- null, List.of()))
+                                null,
+                                List.of()))
                 .map(shape -> new Aggregation("a", shape, List.of()))
                 .toList();
         Search search = new Search(

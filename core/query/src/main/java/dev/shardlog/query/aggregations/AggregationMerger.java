@@ -1,10 +1,9 @@
 package dev.shardlog.query.aggregations;
 
-import java.util.IdentityHashMap;
-import java.util.Map;
-import java.util.BitSet;
 import dev.shardlog.query.hits.HitWriter;
 import dev.shardlog.query.model.SearchMemory;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -33,7 +32,7 @@ public final class AggregationMerger {
     private int depth = -1;
 
     /** For each aggregation in doubt, the one that would settle it. */
-    private final Map<Aggregation.Shape, Aggregation.Shape> settling = new IdentityHashMap<>(2);
+    private final IdentityHashMap<Aggregation.Shape, Aggregation.Shape> settling = new IdentityHashMap<>(2);
 
     private final BitSet doubtedParts = new BitSet();
     private boolean doubtedWithin;
@@ -56,7 +55,10 @@ public final class AggregationMerger {
         return new Recount(
                 aggregations.stream()
                         .map(each -> new Aggregation(
-                                each.name(), settling.getOrDefault(each.shape(), each.shape()), each.children(), each.meta()))
+                                each.name(),
+                                settling.getOrDefault(each.shape(), each.shape()),
+                                each.children(),
+                                each.meta()))
                         .toList(),
                 doubtedParts);
     }

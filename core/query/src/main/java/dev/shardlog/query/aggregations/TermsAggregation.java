@@ -2,10 +2,6 @@ package dev.shardlog.query.aggregations;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.BitSet;
-import java.util.ArrayList;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.query.aggregations.Buckets.Bucket;
@@ -13,10 +9,14 @@ import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireName;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -39,7 +39,7 @@ public record TermsAggregation(
         int candidates,
         int thoroughCandidates,
         @Nullable TermFilter filter,
- List<Key> sought)
+        List<Key> sought)
         implements Aggregation.Shape {
     private static final int THOROUGH_CANDIDATES = 20_000;
 
@@ -53,11 +53,13 @@ public record TermsAggregation(
     }
 
     TermsAggregation withCandidates(int count) {
-        return new TermsAggregation(column, missing, size, minDocuments, order, count, thoroughCandidates, filter, sought);
+        return new TermsAggregation(
+                column, missing, size, minDocuments, order, count, thoroughCandidates, filter, sought);
     }
 
     private TermsAggregation seeking(List<Key> keys) {
-        return new TermsAggregation(column, missing, size, minDocuments, order, candidates, thoroughCandidates, filter, keys);
+        return new TermsAggregation(
+                column, missing, size, minDocuments, order, candidates, thoroughCandidates, filter, keys);
     }
 
     /** The order of buckets, as far as it is known without their children. */
@@ -118,7 +120,8 @@ public record TermsAggregation(
                 order.isEmpty() ? List.of(first) : order,
                 canChoose ? candidates : Integer.MAX_VALUE,
                 canChoose ? thorough : Integer.MAX_VALUE,
-                TermFilter.parse(column, body), List.of());
+                TermFilter.parse(column, body),
+                List.of());
     }
 
     @Override
@@ -198,7 +201,9 @@ public record TermsAggregation(
         BitSet places = new BitSet();
         for (int place = 0; place < parts.size(); place++) {
             Buckets part = (Buckets) parts.get(place);
-            long known = part.buckets().stream().filter(bucket -> wanted.contains(bucket.key())).count();
+            long known = part.buckets().stream()
+                    .filter(bucket -> wanted.contains(bucket.key()))
+                    .count();
             places.set(place, part.error() > 0 && (keys.isEmpty() || known < keys.size()));
         }
         return places;

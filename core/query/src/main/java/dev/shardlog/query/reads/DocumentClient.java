@@ -2,8 +2,6 @@ package dev.shardlog.query.reads;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.query.messages.IndexerMessages.Found;
-import java.util.HashMap;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.documents.mapping.Names;
@@ -12,6 +10,7 @@ import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.query.messages.IndexerMessages.Found;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.routing.Access;
@@ -20,6 +19,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -102,7 +102,8 @@ public final class DocumentClient {
     }
 
     private <T> CompletableFuture<T> attempting(Function<Attempt, CompletableFuture<T>> request) {
-        return access.persist(() -> access.metadata.confirmed().thenCompose(state -> request.apply(new Attempt(state))));
+        return access.persist(
+                () -> access.metadata.confirmed().thenCompose(state -> request.apply(new Attempt(state))));
     }
 
     /** One attempt at a request, by one state. */
