@@ -52,3 +52,17 @@ overload can put off for ever while the indexers do double work. That wait now e
 | A new partition needs a snapshot before the swap | `LayoutChangesTest`, in 5 of 12 cases |
 | An indexer passes only what all its partitions cover | Nothing at first. `LayoutChangesTest` got a case with the new uploads refused, which fails without it |
 | An old copy answers for 5 s more | Nothing at first, since callers plan again. `JoiningTest` now has a caller that cannot, and fails without it |
+
+## By machines
+
+With three indexers on each of 40 machines, the defaults gave 8 partitions of 15 copies. A model on measured costs put that at 693 cores for the storefront's peak, and 13 by 3 at 529:
+a second copy on a machine applies every write again, and brings no cores. Neither has been timed against the other.
+
+| Option | Verdict |
+|---|---|
+| Costs for machines inside `ReplicaPlacement` | Not built. With a fixed number of replicas every process must be used, and the two kinds of evenness then pull apart |
+| **Choose machines with the same code, and then a process on each** | Chosen, for `replicas=auto` only |
+| Treat a local cluster as one machine too | No. It is how larger clusters are tried, and an added indexer would get nothing |
+
+The first design went by the members' addresses alone. But while a new cluster starts, the first machine to join looks like a local cluster, and its idle indexers were given copies. The coordinator now waits for the holders' addresses.
+A partition is sized for 30,000 writes a second and no longer 50,000, since gets waited 100 ms at p99 for an apply thread that was 42% busy.

@@ -10,11 +10,13 @@ import dev.shardlog.runtime.Wire;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -217,6 +219,14 @@ public record ClusterState(
     public String zoneOf(String name) {
         Member member = members.get(name);
         return member == null ? "" : member.zone();
+    }
+
+    /** By name, of those of these nodes that have ever joined. */
+    public Map<String, String> hostsOf(Set<String> names) {
+        return members.values().stream()
+                .filter(member -> names.contains(member.name()))
+                .collect(Collectors.toMap(
+                        Member::name, member -> member.address().host()));
     }
 
     public @Nullable Member ownerOf(int shard) {

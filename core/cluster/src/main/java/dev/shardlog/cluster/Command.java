@@ -47,8 +47,18 @@ public sealed interface Command
             Settings settings,
             List<BackendSpec> backends,
             String backend,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) NavigableMap<String, String> indexerZones)
+            @JsonSetter(nulls = Nulls.AS_EMPTY) NavigableMap<String, String> indexerZones,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) NavigableMap<String, String> indexerHosts)
             implements Command {
+        /** With no hosts, as in earlier releases, the first layout is the one that they chose. */
+        public Create(
+                Settings settings,
+                List<BackendSpec> backends,
+                String backend,
+                NavigableMap<String, String> indexerZones) {
+            this(settings, backends, backend, indexerZones, Collections.emptyNavigableMap());
+        }
+
         public Create(Settings settings, List<BackendSpec> backends, String backend) {
             this(settings, backends, backend, Collections.emptyNavigableMap());
         }
@@ -71,10 +81,11 @@ public sealed interface Command
         private Layout firstLayout() {
             Map<String, String> zones = new TreeMap<>();
             settings.expected(Role.INDEXER).forEach(name -> zones.put(name, indexerZones.getOrDefault(name, "")));
-            int count = PartitionCount.wanted(settings, zones, PartitionCount.Load.NONE);
+            int count = PartitionCount.wanted(settings, zones, indexerHosts, PartitionCount.Load.NONE);
             List<Partition> empty =
                     Layout.divide(IntStream.range(0, settings.shards()).boxed().toList(), count, 0);
-            List<List<String>> holders = ReplicaPlacement.choose(empty, settings.replicas(), zones, Set.of());
+            List<List<String>> holders =
+                    MachinePlacement.choose(empty, settings.replicas(), zones, indexerHosts, Set.of());
             List<Partition> placed = empty.stream()
                     .map(each -> new Partition(each.id(), each.shards(), holders.get(each.id())))
                     .toList();

@@ -3,6 +3,7 @@ package dev.shardlog.cluster;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Chooses how many partitions a cluster has. A search pays for each node that it asks, so there are as few as the
@@ -17,8 +18,8 @@ public final class PartitionCount {
 
     private static final long BYTES_EACH = 4L << 30;
 
-    /** Every replica applies all of its partition's writes, so this bounds what is taken from its searches. */
-    private static final long WRITES_PER_SECOND_EACH = 50_000;
+    /** One thread applies a partition's writes. So many keep it under half busy, and gets and prices wait little for it. */
+    private static final long WRITES_PER_SECOND_EACH = 30_000;
 
     /** A new cluster has no load yet. Its writers are all that it has been told of the load to come. */
     private static final int WRITERS_EACH = 2;
@@ -28,6 +29,9 @@ public final class PartitionCount {
 
     /** Up to this many, a partition costs a search little, so nothing needs to be measured first. */
     private static final int MOST_UNMEASURED = 8;
+
+    /** A large cluster starts wider than that: a partition for each three writers, while each can have three machines. */
+    private static final int MACHINES_EACH = 3;
 
     /** What the whole cluster holds and takes, counting one replica. */
     public record Load(long documents, long bytes, long writesPerSecond) {
@@ -40,9 +44,12 @@ public final class PartitionCount {
 
     private PartitionCount() {}
 
-    /** @param zones the zone of each indexer */
-    public static int wanted(Settings settings, Map<String, String> zones, Load load) {
-        return Math.max(preferred(settings, zones, load), toHold(settings, load));
+    /**
+     * @param zones the zone of each indexer
+     * @param hosts the host of each whose address is known
+     */
+    public static int wanted(Settings settings, Map<String, String> zones, Map<String, String> hosts, Load load) {
+        return Math.max(preferred(settings, zones, Set.copyOf(hosts.values()).size(), load), toHold(settings, load));
     }
 
     /** With fewer, a partition could outgrow what can be searched. No setting overrules this. */
@@ -50,16 +57,17 @@ public final class PartitionCount {
         return Math.clamp(Math.ceilDiv(load.documents(), MOST_DOCUMENTS_EACH), 1, settings.shards());
     }
 
-    private static int preferred(Settings settings, Map<String, String> zones, Load load) {
+    private static int preferred(Settings settings, Map<String, String> zones, int machines, Load load) {
         if (settings.partitions() != Settings.AUTO) {
             return Math.min(settings.partitions(), settings.shards());
         }
         boolean oneZone = zones.values().stream().distinct().count() == 1;
+        int writers = settings.expected(Role.WRITER).size();
         int expected = Math.max(
-                Math.ceilDiv(settings.expected(Role.WRITER).size(), WRITERS_EACH),
-                oneZone ? Math.ceilDiv(zones.size(), COPIES_IN_ONE_ZONE) : 1);
+                Math.ceilDiv(writers, WRITERS_EACH), oneZone ? Math.ceilDiv(zones.size(), COPIES_IN_ONE_ZONE) : 1);
+        int guess = Math.max(Math.min(expected, MOST_UNMEASURED), Math.min(writers, machines) / MACHINES_EACH);
         int count = settings.replicas() == Settings.AUTO
-                ? Math.clamp(Math.min(expected, MOST_UNMEASURED), needed(settings, zones, load), most(settings, zones))
+                ? Math.clamp(guess, needed(settings, zones, load), most(settings, zones))
                 : Math.max(least(settings, zones), evenCount(zones.size(), settings.replicas()));
         return Math.min(count, settings.shards());
     }

@@ -22,12 +22,23 @@ final class LayoutTest {
     }
 
     private static Layout created(int writers, NavigableMap<String, String> zones, int replicas) {
+        return created(writers, zones, new TreeMap<>(), replicas);
+    }
+
+    private static NavigableMap<String, String> hosts(int indexers, int machines) {
+        NavigableMap<String, String> hosts = new TreeMap<>();
+        IntStream.range(0, indexers).forEach(nth -> hosts.put("indexer-" + nth, "host-" + nth % machines));
+        return hosts;
+    }
+
+    private static Layout created(
+            int writers, NavigableMap<String, String> zones, NavigableMap<String, String> hosts, int replicas) {
         NavigableMap<String, Role> expected = new TreeMap<>();
         zones.keySet().forEach(name -> expected.put(name, Role.INDEXER));
         IntStream.range(0, writers).forEach(nth -> expected.put("writer-" + nth, Role.WRITER));
         return ClusterState.UNCREATED
                 .apply(new Command.Create(
-                        new Settings("test", 256, replicas, 0, expected), List.of(), "brokers", zones))
+                        new Settings("test", 256, replicas, 0, expected), List.of(), "brokers", zones, hosts))
                 .layout();
     }
 
@@ -68,6 +79,49 @@ final class LayoutTest {
         List<String> copies = copies(layout.partitions());
         assertThat(zones.keySet())
                 .allMatch(name -> Collections.frequency(copies, name) == partitions * replicas / indexers);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        // writers, indexers, machines, partitions, replicas
+        "40, 39, 39, 13, 3",
+        "40, 117, 39, 13, 3",
+        "40, 78, 78, 13, 6",
+        "6, 12, 3, 3, 2",
+        "2, 9, 3, 1, 3"
+    })
+    void aMachineHasOneCopyOfAPartitionAtMostHoweverManyIndexersItRuns(
+            int writers, int indexers, int machines, int partitions, int replicas) {
+        NavigableMap<String, String> hosts = hosts(indexers, machines);
+        List<Partition> placed =
+                created(writers, fleet(indexers), hosts, Settings.AUTO).partitions();
+
+        assertThat(placed)
+                .hasSize(partitions)
+                .allSatisfy(
+                        partition -> assertThat(partition.replicas().stream().map(hosts::get))
+                                .hasSize(replicas)
+                                .doesNotHaveDuplicates());
+        assertThat(copies(placed)).doesNotHaveDuplicates();
+        assertThat(copies(placed).stream().map(hosts::get).distinct()).hasSize(machines);
+        for (Set<String> down : List.of(Set.<String>of(), Set.of("indexer-0"), Set.of("indexer-8"))) {
+            assertThat(MachinePlacement.choose(placed, Settings.AUTO, fleet(indexers), hosts, down))
+                    .isEqualTo(placed.stream().map(Partition::replicas).toList());
+        }
+    }
+
+    @Test
+    void copiesThatShareAMachineAreGivenUpOnlyWhileAllIndexersRun() {
+        List<Partition> before = created(2, fleet(9), Settings.AUTO).partitions();
+
+        assertThat(MachinePlacement.choose(before, Settings.AUTO, fleet(9), hosts(9, 3), Set.of("indexer-4"))
+                        .getFirst())
+                .hasSize(9);
+        assertThat(MachinePlacement.choose(before, Settings.AUTO, fleet(9), hosts(9, 3), Set.of()))
+                .containsExactly(List.of("indexer-0", "indexer-1", "indexer-2"));
+        assertThat(MachinePlacement.choose(before, Settings.AUTO, fleet(9), hosts(9, 1), Set.of())
+                        .getFirst())
+                .hasSize(9);
     }
 
     @Test

@@ -42,7 +42,7 @@ final class PartitionSizer {
             return OptionalInt.empty();
         }
         int goal = (layout.next().isEmpty() ? layout.partitions() : layout.next()).size();
-        if (PartitionCount.wanted(settings, fleet.zones(), load.doubled()) >= goal) {
+        if (PartitionCount.wanted(settings, fleet.zones(), fleet.hosts(), load.doubled()) >= goal) {
             oversized = false;
         } else if (!oversized) {
             oversized = true;
@@ -53,7 +53,7 @@ final class PartitionSizer {
                 || (layout.next().isEmpty() && 2 * PartitionCount.needed(settings, fleet.zones(), load) >= 3 * goal)
                 || (oversized && nowNs - oversizedSinceNs >= JOIN_AFTER.toNanos());
         return layout.stale() || (due && fleet.down().isEmpty())
-                ? OptionalInt.of(PartitionCount.wanted(settings, fleet.zones(), load))
+                ? OptionalInt.of(PartitionCount.wanted(settings, fleet.zones(), fleet.hosts(), load))
                 : OptionalInt.empty();
     }
 

@@ -5,7 +5,6 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.LayoutCommand;
 import dev.shardlog.cluster.Partition;
-import dev.shardlog.cluster.ReplicaPlacement;
 import dev.shardlog.cluster.status.CopyReports;
 import dev.shardlog.runtime.Condition;
 import java.util.List;
@@ -47,7 +46,7 @@ final class ReplicaMover {
         if (save.isPresent()) {
             return save;
         }
-        if (layout.isEmpty() || fleet.isAllDown()) {
+        if (layout.isEmpty() || fleet.isAllDown() || fleet.awaitsAddresses(layout)) {
             return Optional.empty();
         }
         if (overdue) {
@@ -114,7 +113,7 @@ final class ReplicaMover {
     /** Nobody asks the new partitions, so their copies move at once. The old ones stay as they are until they all go. */
     private static Layout build(Layout layout, int replicas, Fleet fleet, CopyReports reports) {
         List<Partition> next = layout.next();
-        List<List<String>> wanted = ReplicaPlacement.choose(next, replicas, fleet.zones(), fleet.down());
+        List<List<String>> wanted = fleet.place(next, replicas);
         List<Partition> placed = IntStream.range(0, next.size())
                 .mapToObj(nth -> new Partition(next.get(nth).id(), next.get(nth).shards(), wanted.get(nth)))
                 .toList();
@@ -134,7 +133,7 @@ final class ReplicaMover {
 
     private static Layout move(Layout layout, int replicas, Fleet fleet, CopyReports reports) {
         List<Partition> partitions = layout.partitions();
-        List<List<String>> wanted = ReplicaPlacement.choose(partitions, replicas, fleet.zones(), fleet.down());
+        List<List<String>> wanted = fleet.place(partitions, replicas);
         return layout.withPartitions(IntStream.range(0, partitions.size())
                 .mapToObj(nth -> advance(partitions.get(nth).movingTo(wanted.get(nth)), reports))
                 .toList());

@@ -179,12 +179,34 @@ final class ReplicaMoverTest {
     @Test
     void widthFollowsLastingWritesAndNoBurst() {
         create(24, AUTO, false);
-        writesPerSecond = 400_000;
+        writesPerSecond = 240_000;
         after(Duration.ofMinutes(1));
         writesPerSecond = 0;
         assertShape(after(Duration.ofHours(1)), 1, 24);
-        writesPerSecond = 150_000;
+        writesPerSecond = 90_000;
         assertShape(after(Duration.ofHours(1)), 3, 8);
+    }
+
+    @Test
+    void indexersThatShareMachinesGetNoCopiesWhileTheyJoinOneByOne() {
+        NavigableMap<String, Role> expected = new TreeMap<>();
+        NavigableMap<String, String> zones = new TreeMap<>();
+        NavigableMap<String, String> hosts = new TreeMap<>();
+        for (int nth = 0; nth < 9; nth++) {
+            expected.put("i" + nth, Role.INDEXER);
+            zones.put("i" + nth, "zone-" + nth / 3);
+            hosts.put("i" + nth, "host-" + nth / 3);
+        }
+        state = state.apply(
+                new Command.Create(new Settings("test", SHARDS, AUTO, 0, expected), List.of(), "", zones, hosts));
+        Layout first = state.layout();
+        assertShape(first, 1, 3);
+        hosts.forEach((name, host) -> {
+            Address address = new Address(host, name.charAt(1));
+            state = state.apply(new MemberCommand.Join(
+                    new Member(name, Role.INDEXER, zones.get(name), "", address, "", 1, Liveness.UP), 0));
+            assertThat(after(STEP.multipliedBy(2))).isEqualTo(first);
+        });
     }
 
     @Test

@@ -5,9 +5,9 @@ import dev.shardlog.client.api.LayoutView.PartitionView;
 import dev.shardlog.client.api.LayoutView.ReplicaView;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Layout;
+import dev.shardlog.cluster.MachinePlacement;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.PartitionCount;
-import dev.shardlog.cluster.ReplicaPlacement;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.status.CopyReports;
 import dev.shardlog.runtime.Condition;
@@ -54,12 +54,15 @@ final class LayoutViews {
         Set<String> idle = new TreeSet<>(zones.keySet());
         layout.all().forEach(partition -> partition.holders().forEach(idle::remove));
         if (!idle.isEmpty() && layout.partitions().size() >= PartitionCount.least(state.settings(), zones)) {
-            idle.retainAll(
-                    ReplicaPlacement.choose(
-                                    layout.partitions(), state.settings().replicas(), zones, Set.of())
-                            .stream()
-                            .flatMap(List::stream)
-                            .toList());
+            idle.retainAll(MachinePlacement.choose(
+                            layout.partitions(),
+                            state.settings().replicas(),
+                            zones,
+                            state.hostsOf(zones.keySet()),
+                            Set.of())
+                    .stream()
+                    .flatMap(List::stream)
+                    .toList());
         }
         return idle.stream()
                 .findFirst()

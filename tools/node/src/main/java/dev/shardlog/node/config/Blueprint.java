@@ -97,6 +97,7 @@ public final class Blueprint {
     public void create(Path dir) throws IOException {
         NavigableMap<String, Role> expected = new TreeMap<>();
         NavigableMap<String, String> indexerZones = new TreeMap<>();
+        NavigableMap<String, String> indexerHosts = new TreeMap<>();
         for (NodeConfig node : nodes) {
             if (Files.exists(dir.resolve(node.name()))) {
                 throw Failure.conflict(dir.resolve(node.name()) + " exists already; a new cluster needs new folders");
@@ -104,13 +105,15 @@ public final class Blueprint {
             expected.put(node.name(), node.role());
             if (node.role() == Role.INDEXER) {
                 indexerZones.put(node.name(), node.zone());
+                indexerHosts.put(node.name(), node.host());
             }
         }
         Command.Create first = new Command.Create(
                 options.settings(id, expected),
                 List.of(new BackendSpec(BROKERS, Role.BROKER), new BackendSpec(OBJECTS, Role.OBJECT_LOG)),
                 options.backend(),
-                indexerZones);
+                indexerZones,
+                indexerHosts);
         Authority authority = options.tls() ? Authority.create(dir) : null;
         for (NodeConfig node : nodes) {
             Path home = dir.resolve(node.name());
