@@ -22,6 +22,7 @@ from collections import Counter
 from pathlib import Path
 
 import corruptions
+import job_scenarios
 import log_scenarios
 import recorder
 import reproductions
@@ -51,6 +52,7 @@ SCENARIOS = {
         tier_scenarios.backlogs,
         log_scenarios.windows,
         log_scenarios.cut_writers,
+        job_scenarios.restores,
         corruptions.sample,
         *reproductions.ALL,
     )
