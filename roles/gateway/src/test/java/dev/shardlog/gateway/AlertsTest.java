@@ -34,6 +34,8 @@ class AlertsTest {
                                 1L,
                                 "failed_writes",
                                 0L,
+                                "recoverable_age_millis",
+                                0L,
                                 "archive_lag_millis",
                                 0L,
                                 "compaction_backlog_bytes",

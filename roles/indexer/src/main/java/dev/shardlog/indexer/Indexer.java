@@ -245,6 +245,9 @@ public final class Indexer {
         figures.put(
                 "failed_writes",
                 holdings.stream().mapToLong(HostedPartition::failedWrites).sum());
+        figures.put(
+                Condition.RECOVERABLE_AGE_MILLIS,
+                asked.stream().mapToLong(HostedPartition::recoverableAgeMillis).max().orElse(0));
         figures.put("snapshot_bytes_uploaded", around.uploadedBytes().sum());
         figures.put(Condition.SEGMENT_FIELDS, around.fields().fieldsInSegments());
         figures.put(Condition.FREE_FIELDS, around.fields().freeFields());

@@ -1,5 +1,8 @@
 package dev.shardlog.gateway.operate;
 
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.client.api.Health;
@@ -37,6 +40,9 @@ final class Diagnosis {
     private static final String UP = "up";
     private static final String ABSENT = "absent";
     private static final long ARCHIVE_PATIENCE_MILLIS = 30_000;
+
+    /** Snapshots are up to 5 minutes apart, and a second replica steps in after 20. */
+    private static final Duration EXPOSURE_PATIENCE = Duration.ofMinutes(30);
 
     private final Survey survey;
     private final ClusterState state;
@@ -149,6 +155,7 @@ final class Diagnosis {
                         + " is new, and joins once another writer or indexer answers it, or all are declared lost"));
         reasons.addAll(Losses.of(state));
         reasons.addAll(archiveTrouble());
+        reasons.addAll(exposure());
         List<Integer> away = shardsWhere(this::hasFallenBack);
         if (!away.isEmpty()) {
             reasons.add(describe(away) + " fell back to another backend");
@@ -176,12 +183,38 @@ final class Diagnosis {
                 red ? Health.Color.RED : reasons.isEmpty() ? Health.Color.GREEN : Health.Color.YELLOW, reasons);
     }
 
-    private List<String> archiveTrouble() {
-        long lagMillis = conditions().entrySet().stream()
+    private long highest(String figure) {
+        return conditions().entrySet().stream()
                 .filter(node -> isUp(node.getKey()))
-                .mapToLong(node -> node.getValue().figures().getOrDefault(Condition.ARCHIVE_LAG_MILLIS, 0L))
+                .mapToLong(node -> node.getValue().figures().getOrDefault(figure, 0L))
                 .max()
                 .orElse(0);
+    }
+
+    private List<String> exposure() {
+        long ageMillis = highest(Condition.RECOVERABLE_AGE_MILLIS);
+        return ageMillis < EXPOSURE_PATIENCE.toMillis()
+                ? List.of()
+                : List.of("the last point that could be recovered from the bucket alone is "
+                        + Duration.ofMillis(ageMillis).toMinutes() + " minutes old");
+    }
+
+    /** How far back a recovery from the bucket alone would go. Null unless an indexer that is up has said. */
+    static @Nullable Long recoverableAgeMillis(Status status) {
+        List<Map<String, Long>> figures = status.nodes().stream()
+                .filter(node -> node.liveness().equals("up"))
+                .map(Status.NodeView::figures)
+                .toList();
+        return figures.stream().noneMatch(each -> each.containsKey(Condition.RECOVERABLE_AGE_MILLIS))
+                ? null
+                : figures.stream()
+                        .flatMap(each -> Stream.of(Condition.RECOVERABLE_AGE_MILLIS, Condition.ARCHIVE_LAG_MILLIS)
+                                .map(name -> each.getOrDefault(name, 0L)))
+                        .reduce(0L, Math::max);
+    }
+
+    private List<String> archiveTrouble() {
+        long lagMillis = highest(Condition.ARCHIVE_LAG_MILLIS);
         List<String> added = AddedBrokers.waiting(state);
         if (!added.isEmpty()) {
             return List.of("the metadata's archive in the bucket lacks " + String.join(", ", added)

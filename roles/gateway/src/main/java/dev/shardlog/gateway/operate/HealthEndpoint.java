@@ -110,6 +110,7 @@ public final class HealthEndpoint {
         return ApiJson.MAPPER
                 .<ObjectNode>valueToTree(health)
                 .put("cluster_name", ClusterEndpoints.CLUSTER_NAME)
+                .put("recoverable_age_millis", Diagnosis.recoverableAgeMillis(status))
                 .put("timed_out", waiting)
                 .put("number_of_nodes", up.size())
                 .put(

@@ -71,6 +71,7 @@ public final class Snapshots {
     private final SnapshotObjects objects;
     private final CleanupFailures cleanup;
     private final CheckpointPace pace;
+    private final Exposure exposure;
 
     /** The keys of uploads that failed before they were proposed. They could take the room that the next one needs. */
     private final Set<String> abandoned = new TreeSet<>();
@@ -103,6 +104,7 @@ public final class Snapshots {
         this.cleanup = new CleanupFailures(around.loop());
         this.objects = new SnapshotObjects(around, partition);
         this.pace = new CheckpointPace(loop);
+        this.exposure = new Exposure(loop, partition.shards());
         this.usefulNs = loop.nowNs() - PAUSE.toNanos();
     }
 
@@ -119,6 +121,7 @@ public final class Snapshots {
         long periodMillis = Math.clamp(state.settings().retentionMillis(), LEAST_PERIOD_MILLIS, MOST_PERIOD_MILLIS);
         commitIfDue(replica, Duration.ofMillis(periodMillis / 4));
         long[] covered = current == null ? new long[partition.shards().size()] : current.positions();
+        exposure.tick(state, isDamaged() ? new long[covered.length] : covered, replica.applied());
         // A split or a join of partitions waits for the first snapshots of the new ones.
         urgent = Lineage.of(replica.store(), current) == Lineage.LEADS
                 || (current == null && state.layout().isBuilding(partition.id()));
@@ -149,6 +152,11 @@ public final class Snapshots {
             appliedAtBuild = replica.applied();
         }
         return !Positions.reach(covered, appliedAtBuild);
+    }
+
+    /** See {@link Exposure}. */
+    public long exposedMillis() {
+        return exposure.millis();
     }
 
     public List<String> problems() {

@@ -1,0 +1,79 @@
+package dev.shardlog.indexer.upkeep;
+
+import java.util.ArrayList;
+import dev.shardlog.cluster.ClusterState;
+import java.time.Duration;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.indexer.segments.Positions;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.log.Segment;
+import java.util.concurrent.TimeUnit;
+/**
+ * For how long a partition has had writes that only brokers hold: they are in no snapshot, and in no segment in a bucket. That is
+ * how far back a recovery would go that found nothing but the bucket. It counts by this node's monotonic clock, so no date
+ * moves it, and it starts over with the process.
+ */
+final class Exposure {
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+    private static final int MOST_SAMPLES = 512;
+
+    private record Sample(long atNs, long[] applied) {}
+
+    private final Loop loop;
+    private final List<Integer> shards;
+
+    /** Oldest first. The first has a write that only brokers hold. */
+    private List<Sample> samples = new ArrayList<>();
+
+    private long lookedNs;
+
+    Exposure(Loop loop, List<Integer> shards) {
+        this.loop = loop;
+        this.shards = shards;
+        this.lookedNs = loop.nowNs();
+    }
+
+    /** @param covered the positions of the snapshot, if that is sound */
+    void tick(ClusterState state, long[] covered, long[] applied) {
+        if (!loop.hasElapsed(lookedNs, PERIOD)) {
+            return;
+        }
+        // The writes may have come at any time since the last look.
+        samples.add(new Sample(lookedNs, applied.clone()));
+        lookedNs = loop.nowNs();
+        long[] safe = IntStream.range(0, covered.length)
+                .mapToLong(slot -> firstOnBrokers(state, shards.get(slot), covered[slot]))
+                .toArray();
+        samples.removeIf(sample -> Positions.reach(safe, sample.applied()));
+        if (samples.size() > MOST_SAMPLES) {
+            // Joining each two neighbours can only overstate an age.
+            samples = new ArrayList<>(samples.stream()
+                    .gather(Gatherers.windowFixed(2))
+                    .map(two -> new Sample(two.getFirst().atNs(), two.getLast().applied()))
+                    .toList());
+        }
+    }
+
+    long millis() {
+        return samples.isEmpty()
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - samples.getFirst().atNs());
+    }
+
+    private static long firstOnBrokers(ClusterState state, int shard, long from) {
+        long first = Long.MAX_VALUE;
+        for (Segment segment : state.shard(shard).chain().segments().reversed()) {
+            long end = segment.endPosition().orElse(Long.MAX_VALUE);
+            if (end <= from) {
+                break;
+            }
+            if (end > segment.start() && state.backend(segment.backend()).servedBy() == Role.BROKER) {
+                first = Math.max(from, segment.start());
+            }
+        }
+        return first;
+    }
+}

@@ -1,0 +1,38 @@
+package dev.shardlog.simulator;
+
+import java.time.Duration;
+import dev.shardlog.cluster.SnapshotPointers;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Health says how old the oldest write is that only brokers have. */
+@Tag("slow")
+class RecoverablePointTest {
+    private final JobScene scene = new JobScene(1, Duration.ofMinutes(1));
+
+    private long ageAfter(Duration wait) {
+        scene.world.runFor(wait);
+        return scene.ask("GET /_cluster/health", "").get("recoverable_age_millis").longValue();
+    }
+
+    @Test
+    void itGrowsUntilASnapshotHasTheWrites() {
+        assertThat(ageAfter(Duration.ofSeconds(20))).isLessThan(2000);
+        var refusal = scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
+        scene.feedFor("shop", 2);
+        assertThat(ageAfter(Duration.ofSeconds(10))).isBetween(10_000L, 13_000L);
+        assertThat(ageAfter(Duration.ofMinutes(30))).isBetween(1_810_000L, 1_814_000L);
+        assertThat(scene.ask("GET /_cluster/health", "").toString()).contains("yellow", "is 30 minutes old");
+
+        refusal.lift();
+        assertThat(ageAfter(Duration.ofMinutes(2))).isLessThan(2000);
+    }
+
+    @Test
+    void writesOnObjectsNeedNoSnapshot() {
+        scene.switchTo(SimCluster.OBJECTS);
+        scene.world.runFor(Duration.ofSeconds(3));
+        scene.feedFor("shop", 2);
+        assertThat(ageAfter(Duration.ofSeconds(10))).isLessThan(2000);
+    }
+}
