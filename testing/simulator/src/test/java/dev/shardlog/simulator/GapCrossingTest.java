@@ -1,5 +1,8 @@
 package dev.shardlog.simulator;
 
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
+import dev.shardlog.query.messages.ReplayMessages;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +61,35 @@ class GapCrossingTest {
                 Duration.ofMinutes(10),
                 "a snapshot beyond the gap",
                 () -> SnapshotPointers.positionOf(scene.cluster.state(), partition, 0) >= AFTER_GAP);
+    }
+
+    @Test
+    void aRestoreCrossesItAsTheReplicasDid() {
+        loseAWrite();
+        shop.await("PUT /products/_doc/later", "{}");
+        scene.runMillis(1000);
+        String at = Instant.EPOCH.plus(shop.node.wallMicros(), ChronoUnit.MICROS).toString();
+        scene.runMillis(1000);
+        shop.await("PUT /products/_doc/too-late", "{}");
+        shop.await("PUT /_log/jobs/copy", JobScene.restoring("products", at).replace('\'', '"'));
+        scene.runMillis(5000);
+
+        assertThat(shop.await("GET /_log/jobs", "").at("/jobs/0/state").asString()).isEqualTo("done");
+        JsonNode hits = shop.await("GET /copy/_search", "").at("/hits/hits");
+        assertThat(hits.findValuesAsString("_id")).containsExactlyInAnyOrder("kept", "later");
+    }
+
+    @Test
+    void aJobThatMayHaveLostWritesInItFails() {
+        shop.await("PUT /v1", "{\"aliases\":{\"shop\":{}}}");
+        shop.await("PUT /v2", "");
+        var stuck = scene.world.wires().drop(message -> message.request() instanceof ReplayMessages.Read);
+        shop.await("PUT /_log/jobs/v2", "{\"reindex\":\"shop\"}");
+        loseAWrite();
+        stuck.lift();
+        scene.runMillis(40_000);
+
+        assertThat(shop.await("GET /_log/jobs", "").toString()).contains("failed", "has got a gap");
     }
 
     @Test

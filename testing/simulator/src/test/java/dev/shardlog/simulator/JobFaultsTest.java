@@ -43,9 +43,8 @@ class JobFaultsTest {
         String at = scene.now();
         scene.startFeed("shop");
         scene.awaitRequests(5);
-        scene.ask("PUT /_log/jobs/copy", restoring("shop", at));
-        scene.disturb();
-        JsonNode job = scene.awaitDone("copy", () -> {});
+        scene.startAndDisturb("copy", restoring("shop", at));
+        JsonNode job = scene.awaitDone("copy");
 
         assertThat(scene.found("copy")).isEqualTo(ledger);
         assertThat(job.get("documents").intValue()).isEqualTo(ledger.size());
@@ -57,11 +56,8 @@ class JobFaultsTest {
     void aReindexLosesAndDoublesNothing(long seed) {
         JobScene scene = aliased(seed);
         scene.startFeed("shop");
-        scene.ask("PUT /_log/jobs/v2", "{'reindex':'shop'}");
-        if (seed > 2) {
-            scene.disturb();
-        }
-        scene.awaitDone("v2", () -> {});
+        scene.startAndDisturb("v2", "{'reindex':'shop'}");
+        scene.awaitDone("v2");
         scene.awaitRequests(10);
         scene.world.runFor(Duration.ofSeconds(16));
         Map<String, Long> ledger = scene.stopFeed();
@@ -85,7 +81,7 @@ class JobFaultsTest {
         assertThat(scene.job("copy").get("state").asString()).isEqualTo("copying");
         SimNode former = scene.cluster.node("indexer-1");
         former.pause();
-        scene.awaitDone("copy", () -> {});
+        scene.awaitDone("copy");
         assertThat(scene.found("copy")).isEqualTo(ledger);
 
         scene.ask("POST /copy/_delete_by_query?q=*:*", "");
@@ -102,7 +98,7 @@ class JobFaultsTest {
         scene.ask("PUT /v3", "{'mappings':{'properties':{'title':{'type':'long'}}}}");
         scene.ask("PUT /_log/jobs/v3", "{'reindex':'shop'}");
 
-        assertThat(scene.awaitEnd("v3", () -> {}).toString()).contains("failed", "[v3] rejects the document [p");
+        assertThat(scene.awaitEnd("v3").toString()).contains("failed", "[v3] rejects the document [p");
         assertThat(scene.ask("GET /_alias/shop", "").propertyNames()).containsExactly("v1");
     }
 
@@ -115,7 +111,7 @@ class JobFaultsTest {
         scene.ask("DELETE /v2", "");
         slow.lift();
 
-        assertThat(scene.awaitEnd("v2", () -> {}).toString()).contains("failed", "[v2] has been deleted");
+        assertThat(scene.awaitEnd("v2").toString()).contains("failed", "[v2] has been deleted");
         assertThat(Names.isIndex(scene.cluster.state(), "v2")).isFalse();
         assertThat(Bases.isAnyHeld(scene.cluster.state())).isFalse();
     }

@@ -139,21 +139,19 @@ final class JobScene {
                 .orElseThrow();
     }
 
-    /** Runs {@code meanwhile} between its looks. */
-    JsonNode awaitEnd(String target, Runnable meanwhile) {
+    JsonNode awaitEnd(String target) {
         for (int looks = 0; looks < 1000; looks++) {
             JsonNode job = job(target);
             if (List.of("done", "failed").contains(job.get("state").asString())) {
                 return job;
             }
-            meanwhile.run();
             world.runFor(Duration.ofMillis(200));
         }
         throw new AssertionError("it does not end: " + job(target));
     }
 
-    JsonNode awaitDone(String target, Runnable meanwhile) {
-        JsonNode job = awaitEnd(target, meanwhile);
+    JsonNode awaitDone(String target) {
+        JsonNode job = awaitEnd(target);
         assertThat(job.get("state").asString()).as("%s", job).isEqualTo("done");
         return job;
     }
@@ -164,18 +162,22 @@ final class JobScene {
 
     void restoreAndCheck(String index, String at, String target, Map<String, Long> expected) {
         ask("PUT /_log/jobs/" + target, restoring(index, at));
-        JsonNode job = awaitDone(target, () -> {});
+        JsonNode job = awaitDone(target);
         assertThat(found(target)).isEqualTo(expected);
         assertThat(job.get("documents").intValue()).isEqualTo(expected.size());
     }
 
-    /** A few restarts and long pauses of writers and indexers, which run the jobs, at random times from now on. */
-    void disturb() {
+    /** A few restarts and long pauses of writers and indexers, which run the jobs, and of one node of any role, at random times from its start. The first hits its runner. */
+    void startAndDisturb(String target, String order) {
+        String runner = cluster.names(Role.WRITER, Role.INDEXER).get(world.random().nextInt(4));
+        CompletableFuture<Http.Answer> started = new CompletableFuture<>();
+        http.sendTo(runner, "PUT /_log/jobs/" + target, order.replace('\'', '"'), null, started::complete);
+        assertThat(world.await(started).status()).isEqualTo(200);
         RandomGenerator random = world.random();
-        List<String> nodes = cluster.names(Role.WRITER, Role.INDEXER);
-        for (int fault = 0; fault < 3; fault++) {
-            world.runFor(Duration.ofMillis(random.nextInt(fault == 0 ? 300 : 5000)));
-            String victim = nodes.get(random.nextInt(nodes.size()));
+        for (int fault = 0; fault < 4; fault++) {
+            List<String> nodes = fault == 2 ? cluster.names() : cluster.names(Role.WRITER, Role.INDEXER);
+            world.runFor(Duration.ofMillis(random.nextInt(fault == 0 ? 600 : 5000)));
+            String victim = fault == 0 ? runner : nodes.get(random.nextInt(nodes.size()));
             if (random.nextBoolean()) {
                 cluster.reboot(victim);
             } else {

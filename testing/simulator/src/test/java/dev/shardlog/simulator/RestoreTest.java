@@ -100,6 +100,24 @@ class RestoreTest {
     }
 
     @Test
+    void aStartWithTheDateDaysAheadExpiresNothing() {
+        JobScene scene = new JobScene(7, Duration.ofHours(1));
+        scene.feedFor("shop", 5);
+        scene.world.runFor(Duration.ofMinutes(6));
+        Map<String, Long> ledger = scene.feedFor("shop", 5);
+        String at = scene.now();
+        scene.switchTo(SimCluster.OBJECTS);
+        scene.ask("DELETE /shop", "");
+        for (String node : scene.cluster.names()) {
+            scene.cluster.skewClock(node, Duration.ofDays(3));
+            scene.cluster.reboot(node);
+        }
+        scene.cluster.awaitGreen();
+        scene.world.runFor(Duration.ofMinutes(7));
+        scene.restoreAndCheck("shop", at, "copy", ledger);
+    }
+
+    @Test
     void aDamagedBaseGivesWayToTheOneBefore() {
         JobScene scene = new JobScene(4, Duration.ofHours(1));
         scene.feedFor("shop", 5);

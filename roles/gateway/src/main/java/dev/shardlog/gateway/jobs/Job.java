@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.jobs;
 
+import dev.shardlog.cluster.Shard;
 import dev.shardlog.client.api.JobView;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
@@ -31,8 +32,9 @@ record Job(Order order, Runner runner, Progress progress, Stage stage, String fa
      * @param target that of the index that is written
      * @param alias the one to swap at the end; null for a restore
      * @param stops by shard, the first position that the first copy leaves out
+     * @param tails by shard, a position that all its own writes lie at or beyond
      */
-    record Order(String source, String target, @Nullable String alias, long atMicros, long[] stops) {}
+    record Order(String source, String target, @Nullable String alias, long atMicros, long[] stops, long[] tails) {}
 
     /** The node that may write for it, and which of that node's runs. */
     record Runner(String node, long run) {
@@ -98,6 +100,12 @@ record Job(Order order, Runner runner, Progress progress, Stage stage, String fa
         }
         if (TimelineJump.timelineOf(state.versionOf(key())) != TimelineJump.timelineOf(state.version())) {
             return "the cluster was recovered meanwhile, so [" + name() + "] may have lost writes";
+        }
+        for (Shard shard : state.shards()) {
+            long tail = order.tails[shard.number()];
+            if (shard.chain().writesBetween(tail, Long.MAX_VALUE) < Long.MAX_VALUE - tail) {
+                return "shard " + shard.number() + " has got a gap meanwhile, so [" + name() + "] may have lost writes";
+            }
         }
         if (order.alias != null && !order.source.equals(onlyScopeOf(state, order.alias))) {
             return "the alias [" + order.alias + "] was changed meanwhile";

@@ -66,13 +66,13 @@ final class JobPlanner {
             // The target's mapping has to have the fields that these writes add.
             return around.tails()
                     .thenCompose(tails -> around.documents().awaitApplied().thenApply(applied -> tails))
-                    .thenCompose(new InstantFinder(around, atMicros)::find)
+                    .thenCompose(tails -> new InstantFinder(around, atMicros).find(tails)
                     .thenCompose(stops -> store(indexes, target, change -> {
                         ClusterState before = change.before();
                         String source = create(change, index, atMicros, target);
                         requireKept(before, index, stops, atMicros);
-                        return new Job.Order(source, Names.presentScope(before, target), null, atMicros, stops);
-                    }));
+                        return new Job.Order(source, Names.presentScope(before, target), null, atMicros, stops, tails);
+                    })));
         });
     }
 
@@ -138,7 +138,7 @@ final class JobPlanner {
                                 Names.presentScope(before, target),
                                 alias,
                                 around.metadata().nowMicros(),
-                                pastSnapshots(before, tails));
+                                pastSnapshots(before, tails), tails);
                     }));
         });
     }
