@@ -247,7 +247,10 @@ public final class Indexer {
                 holdings.stream().mapToLong(HostedPartition::failedWrites).sum());
         figures.put(
                 Condition.RECOVERABLE_AGE_MILLIS,
-                asked.stream().mapToLong(HostedPartition::recoverableAgeMillis).max().orElse(0));
+                asked.stream()
+                        .mapToLong(HostedPartition::recoverableAgeMillis)
+                        .max()
+                        .orElse(0));
         figures.put("snapshot_bytes_uploaded", around.uploadedBytes().sum());
         figures.put(Condition.SEGMENT_FIELDS, around.fields().fieldsInSegments());
         figures.put(Condition.FREE_FIELDS, around.fields().freeFields());

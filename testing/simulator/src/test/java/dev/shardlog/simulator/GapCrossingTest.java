@@ -1,8 +1,5 @@
 package dev.shardlog.simulator;
 
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
-import dev.shardlog.query.messages.ReplayMessages;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +8,10 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.log.Gap;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.query.messages.ReplayMessages;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -68,13 +68,15 @@ class GapCrossingTest {
         loseAWrite();
         shop.await("PUT /products/_doc/later", "{}");
         scene.runMillis(1000);
-        String at = Instant.EPOCH.plus(shop.node.wallMicros(), ChronoUnit.MICROS).toString();
+        String at =
+                Instant.EPOCH.plus(shop.node.wallMicros(), ChronoUnit.MICROS).toString();
         scene.runMillis(1000);
         shop.await("PUT /products/_doc/too-late", "{}");
         shop.await("PUT /_log/jobs/copy", JobScene.restoring("products", at).replace('\'', '"'));
         scene.runMillis(5000);
 
-        assertThat(shop.await("GET /_log/jobs", "").at("/jobs/0/state").asString()).isEqualTo("done");
+        assertThat(shop.await("GET /_log/jobs", "").at("/jobs/0/state").asString())
+                .isEqualTo("done");
         JsonNode hits = shop.await("GET /copy/_search", "").at("/hits/hits");
         assertThat(hits.findValuesAsString("_id")).containsExactlyInAnyOrder("kept", "later");
     }

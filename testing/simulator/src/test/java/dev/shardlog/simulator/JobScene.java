@@ -169,7 +169,8 @@ final class JobScene {
 
     /** A few restarts and long pauses of writers and indexers, which run the jobs, and of one node of any role, at random times from its start. The first hits its runner. */
     void startAndDisturb(String target, String order) {
-        String runner = cluster.names(Role.WRITER, Role.INDEXER).get(world.random().nextInt(4));
+        String runner =
+                cluster.names(Role.WRITER, Role.INDEXER).get(world.random().nextInt(4));
         CompletableFuture<Http.Answer> started = new CompletableFuture<>();
         http.sendTo(runner, "PUT /_log/jobs/" + target, order.replace('\'', '"'), null, started::complete);
         assertThat(world.await(started).status()).isEqualTo(200);

@@ -1,10 +1,12 @@
 package dev.shardlog.simulator;
 
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shardlog.cluster.SnapshotPointers;
+import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Health says how old the oldest write is that only brokers have. */
 @Tag("slow")
 class RecoverablePointTest {
@@ -12,7 +14,9 @@ class RecoverablePointTest {
 
     private long ageAfter(Duration wait) {
         scene.world.runFor(wait);
-        return scene.ask("GET /_cluster/health", "").get("recoverable_age_millis").longValue();
+        return scene.ask("GET /_cluster/health", "")
+                .get("recoverable_age_millis")
+                .longValue();
     }
 
     @Test

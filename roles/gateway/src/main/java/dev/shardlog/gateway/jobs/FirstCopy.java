@@ -69,7 +69,13 @@ final class FirstCopy {
         }
         Collections.rotate(indexers, -attempts++);
         Deque<Member> idle = new ArrayDeque<>(indexers);
-        return around.forEach(origins(state, left), Math.min(REPLAYS_AT_ONCE, idle.size()), origin -> {
+        int atOnce = Math.min(REPLAYS_AT_ONCE, idle.size());
+        List<Origins.Origin> origins = origins(state, left);
+        // One replay gives no documents while it applies the log, and would leave the target's indexers idle.
+        List<Origins.Origin> parts = origins.stream()
+                .flatMap(origin -> origin.split(Math.ceilDiv(atOnce, origins.size())))
+                .toList();
+        return around.forEach(parts, atOnce, origin -> {
                     Member indexer = idle.removeFirst();
                     return new Transfer(origin, indexer).run().whenComplete((done, error) -> idle.addLast(indexer));
                 })

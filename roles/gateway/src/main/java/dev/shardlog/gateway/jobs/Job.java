@@ -1,10 +1,10 @@
 package dev.shardlog.gateway.jobs;
 
-import dev.shardlog.cluster.Shard;
 import dev.shardlog.client.api.JobView;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.TimelineJump;
 import dev.shardlog.documents.mapping.Names;

@@ -66,13 +66,15 @@ final class JobPlanner {
             // The target's mapping has to have the fields that these writes add.
             return around.tails()
                     .thenCompose(tails -> around.documents().awaitApplied().thenApply(applied -> tails))
-                    .thenCompose(tails -> new InstantFinder(around, atMicros).find(tails)
-                    .thenCompose(stops -> store(indexes, target, change -> {
-                        ClusterState before = change.before();
-                        String source = create(change, index, atMicros, target);
-                        requireKept(before, index, stops, atMicros);
-                        return new Job.Order(source, Names.presentScope(before, target), null, atMicros, stops, tails);
-                    })));
+                    .thenCompose(tails -> new InstantFinder(around, atMicros)
+                            .find(tails)
+                            .thenCompose(stops -> store(indexes, target, change -> {
+                                ClusterState before = change.before();
+                                String source = create(change, index, atMicros, target);
+                                requireKept(before, index, stops, atMicros);
+                                return new Job.Order(
+                                        source, Names.presentScope(before, target), null, atMicros, stops, tails);
+                            })));
         });
     }
 
@@ -138,7 +140,8 @@ final class JobPlanner {
                                 Names.presentScope(before, target),
                                 alias,
                                 around.metadata().nowMicros(),
-                                pastSnapshots(before, tails), tails);
+                                pastSnapshots(before, tails),
+                                tails);
                     }));
         });
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,14 @@ final class Origins {
     record Origin(@Nullable Base base, NavigableMap<Integer, Long> stops) {
         long positionOf(int shard) {
             return base == null ? 0 : base.positionOf(shard);
+        }
+
+        /** At most so many, which have each of its shards once. */
+        Stream<Origin> split(int parts) {
+            return stops.keySet().stream()
+                    .gather(Gatherers.windowFixed(Math.ceilDiv(stops.size(), parts)))
+                    .map(shards -> new Origin(
+                            base, new TreeMap<>(stops.subMap(shards.getFirst(), true, shards.getLast(), true))));
         }
     }
 

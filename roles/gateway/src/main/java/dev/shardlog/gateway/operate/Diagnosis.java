@@ -1,8 +1,5 @@
 package dev.shardlog.gateway.operate;
 
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.client.api.Health;
@@ -25,6 +22,7 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.protocol.ShardSet;
 import dev.shardlog.runtime.Condition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +32,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Judges a {@link Survey}. Whatever is not known counts against green. */
 final class Diagnosis {

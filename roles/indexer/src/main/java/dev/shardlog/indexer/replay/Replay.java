@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * into pages. It is one page ahead of its reader. It lives on the loop, and only the worker touches the {@link ReplayedIndex}.
  */
 final class Replay {
-    private static final int PAGE_BYTES = 512 << 10;
+    private static final int PAGE_BYTES = 256 << 10;
     private static final int PAGE_DOCUMENTS = 4096;
     private static final int SLICE_BYTES = 1 << 20;
     private static final Duration LONGEST_PAGE = Duration.ofSeconds(1);

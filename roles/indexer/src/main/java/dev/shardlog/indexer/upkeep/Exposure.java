@@ -1,16 +1,17 @@
 package dev.shardlog.indexer.upkeep;
 
-import java.util.ArrayList;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.indexer.segments.Positions;
+import dev.shardlog.log.Segment;
+import dev.shardlog.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.List;
-import dev.shardlog.runtime.Loop;
-import dev.shardlog.indexer.segments.Positions;
-import dev.shardlog.cluster.Role;
-import dev.shardlog.log.Segment;
-import java.util.concurrent.TimeUnit;
+
 /**
  * For how long a partition has had writes that only brokers hold: they are in no snapshot, and in no segment in a bucket. That is
  * how far back a recovery would go that found nothing but the bucket. It counts by this node's monotonic clock, so no date
@@ -60,7 +61,8 @@ final class Exposure {
     long millis() {
         return samples.isEmpty()
                 ? 0
-                : TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - samples.getFirst().atNs());
+                : TimeUnit.NANOSECONDS.toMillis(
+                        loop.nowNs() - samples.getFirst().atNs());
     }
 
     private static long firstOnBrokers(ClusterState state, int shard, long from) {
