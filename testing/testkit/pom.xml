@@ -22,10 +22,6 @@
     </dependency>
     <dependency>
       <groupId>dev.shardlog</groupId>
-      <artifactId>shardlog-protocol</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-bucket</artifactId>
     </dependency>
     <dependency>
