@@ -10,11 +10,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the values of a {@link CompactCodec}, which finds these methods by name. Each throws {@code INVALID} unless the bytes hold its value. */
-final class CompactInput {
-    /** Lists within lists may each claim all the bytes that are left. */
-    private static final int MAX_RESERVED = 1024;
-
+/** Reads the values of a {@link CompactCodec}, whose {@link RecordForms} call the public methods. Each throws {@code INVALID} unless the bytes hold its value. */
+public final class CompactInput {
     private final byte[] bytes;
     private final int end;
     private int at;
@@ -26,7 +23,7 @@ final class CompactInput {
         this.end = offset + length;
     }
 
-    long number() {
+    public long number() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
             byte next = bytes[at++];
@@ -68,19 +65,19 @@ final class CompactInput {
         return new String(bytes, at - length, length, UTF_8);
     }
 
-    boolean truth() {
+    public boolean truth() {
         return choice(2) == 1;
     }
 
-    int integer() {
+    public int integer() {
         return Math.toIntExact(number());
     }
 
-    float single() {
+    public float single() {
         return Float.intBitsToFloat(integer());
     }
 
-    double real() {
+    public double real() {
         return Double.longBitsToDouble(number());
     }
 
@@ -92,41 +89,11 @@ final class CompactInput {
         return numbers;
     }
 
-    Object constant(List<?> constants) {
-        return constants.get(choice(constants.size()));
-    }
-
-    Object kind(List<MethodHandle> readers) throws Throwable {
-        return within(readers.get(choice(readers.size())));
-    }
-
-    @Nullable
-    Object nullable(MethodHandle reader) throws Throwable {
-        return truth() ? within(reader) : null;
-    }
-
-    List<Object> list(MethodHandle elements) throws Throwable {
-        int count = count();
-        List<Object> list = count == 0 ? List.of() : new ArrayList<>(Math.min(count, MAX_RESERVED));
-        for (; count > 0; count--) {
-            list.add(within(elements));
-        }
-        return list;
-    }
-
-    Map<Object, Object> map(MethodHandle keys, MethodHandle values) throws Throwable {
-        Map<Object, Object> map = new LinkedHashMap<>();
-        for (int left = count(); left > 0; left--) {
-            map.put(within(keys), within(values));
-        }
-        return map;
-    }
-
-    private Object within(MethodHandle reader) throws Throwable {
+    Object within(CompactForm form) {
         if (++depth > Codecs.DEPTH) {
             throw malformed("it is nested too deeply");
         }
-        Object value = (Object) reader.invokeExact(this);
+        Object value = form.read(this);
         depth--;
         return value;
     }

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the values of a {@link CompactCodec}, which finds these methods by name. */
-final class CompactOutput {
+/** Writes the values of a {@link CompactCodec}, whose {@link RecordForms} call the public methods. */
+public final class CompactOutput {
     private static final int BUFFER_BYTES = 1024;
     private static final int LONGEST_NUMBER = 10;
 
@@ -22,7 +22,7 @@ final class CompactOutput {
         this.out = out;
     }
 
-    void number(long value) throws IOException {
+    public void number(long value) throws IOException {
         if (size + LONGEST_NUMBER > BUFFER_BYTES) {
             flush();
         }
@@ -58,19 +58,19 @@ final class CompactOutput {
         bytes(text.getBytes(UTF_8));
     }
 
-    void truth(boolean value) throws IOException {
+    public void truth(boolean value) throws IOException {
         number(value ? 1 : 0);
     }
 
-    void integer(int value) throws IOException {
+    public void integer(int value) throws IOException {
         number(value);
     }
 
-    void single(float value) throws IOException {
+    public void single(float value) throws IOException {
         number(Float.floatToRawIntBits(value));
     }
 
-    void real(double value) throws IOException {
+    public void real(double value) throws IOException {
         number(Double.doubleToRawLongBits(value));
     }
 
@@ -78,38 +78,6 @@ final class CompactOutput {
         number(values.length);
         for (long value : values) {
             number(value);
-        }
-    }
-
-    void constant(List<?> constants, Object value) throws IOException {
-        number(constants.indexOf(value));
-    }
-
-    void kind(List<Class<?>> kinds, List<MethodHandle> writers, Object value) throws Throwable {
-        int kind = kinds.indexOf(value.getClass());
-        number(kind);
-        writers.get(kind).invokeExact(this, value);
-    }
-
-    void nullable(MethodHandle writer, @Nullable Object value) throws Throwable {
-        truth(value != null);
-        if (value != null) {
-            writer.invokeExact(this, value);
-        }
-    }
-
-    void list(MethodHandle elements, List<?> list) throws Throwable {
-        number(list.size());
-        for (Object element : list) {
-            elements.invokeExact(this, element);
-        }
-    }
-
-    void map(MethodHandle keys, MethodHandle values, Map<?, ?> map) throws Throwable {
-        number(map.size());
-        for (Map.Entry<?, ?> entry : map.entrySet()) {
-            keys.invokeExact(this, (Object) entry.getKey());
-            values.invokeExact(this, (Object) entry.getValue());
         }
     }
 
