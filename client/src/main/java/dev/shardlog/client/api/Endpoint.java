@@ -23,7 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -41,8 +40,7 @@ final class Endpoint {
     private static final Duration READ_WATCH_PERIOD = Duration.ofMillis(30);
     private static final long LEAST_LATE_PROBE_NS = Duration.ofMillis(55).toNanos();
 
-    /** The reads that it has not answered yet. */
-    final AtomicInteger reads = new AtomicInteger();
+    final ReadShare reads = new ReadShare(System.nanoTime());
 
     private final HttpConnections http;
     private final Address address;

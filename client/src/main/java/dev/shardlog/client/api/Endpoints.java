@@ -14,9 +14,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * clients still use all nodes. See journal/query-path.md.
  */
 final class Endpoints {
-    /** A node with this many of the client's reads unanswered leaves the next to another. A slow node so gets fewer. */
-    private static final int READS_PER_NODE = 8;
-
     private final List<Endpoint> all;
     private final AtomicInteger turn = new AtomicInteger();
     private volatile List<Endpoint> favourites;
@@ -43,10 +40,10 @@ final class Endpoints {
     /** Those with room first, by favour, and then the least busy. */
     List<Endpoint> forRead() {
         record Ranked(Endpoint endpoint, int rank) {}
+        long nowNs = System.nanoTime();
         return favourites.stream()
-                .map(endpoint -> new Ranked(
-                        endpoint,
-                        endpoint.usable() ? Math.max(READS_PER_NODE - 1, endpoint.reads.get()) : Integer.MAX_VALUE))
+                .map(endpoint ->
+                        new Ranked(endpoint, endpoint.usable() ? endpoint.reads.fullness(nowNs) : Integer.MAX_VALUE))
                 .sorted(Comparator.comparingInt(Ranked::rank))
                 .map(Ranked::endpoint)
                 .toList();

@@ -457,8 +457,9 @@ public final class HttpApi implements AutoCloseable {
             }
         };
         long sentNs = System.nanoTime();
-        int read = call.hedged() ? 1 : 0;
-        endpoint.reads.addAndGet(read);
+        if (call.hedged()) {
+            endpoint.reads.begin(sentNs);
+        }
         endpoint.send(
                         endpoint.request(call.method(), call.path(), headers, call.body()),
                         call.timeout(),
@@ -466,7 +467,9 @@ public final class HttpApi implements AutoCloseable {
                         call.polls(),
                         () -> !ended.get())
                 .handle((response, error) -> {
-                    endpoint.reads.addAndGet(-read);
+                    if (call.hedged()) {
+                        endpoint.reads.end();
+                    }
                     if (error == null && response.status() / 100 == 2) {
                         return result.complete(response.body());
                     }

@@ -37,7 +37,10 @@ public abstract class CompactForm {
     }
 
     static CompactForm constant(List<?> constants) {
-        return of(Object.class, (out, value) -> out.number(constants.indexOf(value)), in -> constants.get(in.choice(constants.size())));
+        return of(
+                Object.class,
+                (out, value) -> out.number(constants.indexOf(value)),
+                in -> constants.get(in.choice(constants.size())));
     }
 
     static CompactForm sealed(List<Class<?>> kinds, List<CompactForm> forms) {

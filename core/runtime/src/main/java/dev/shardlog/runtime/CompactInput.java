@@ -2,13 +2,7 @@ package dev.shardlog.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandle;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the values of a {@link CompactCodec}, whose {@link RecordForms} call the public methods. Each throws {@code INVALID} unless the bytes hold its value. */
 public final class CompactInput {

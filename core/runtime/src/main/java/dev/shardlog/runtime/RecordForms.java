@@ -28,7 +28,16 @@ import java.util.Map;
 final class RecordForms {
     /** The names, in {@link CompactOutput} and {@link CompactInput}, of the methods for primitives. */
     private static final Map<Class<?>, String> PRIMITIVES = Map.of(
-            boolean.class, "truth", int.class, "integer", long.class, "number", float.class, "single", double.class, "real");
+            boolean.class,
+            "truth",
+            int.class,
+            "integer",
+            long.class,
+            "number",
+            float.class,
+            "single",
+            double.class,
+            "real");
 
     private static final ClassDesc FORM = descOf(CompactForm.class);
     private static final ClassDesc OUTPUT = descOf(CompactOutput.class);
@@ -43,7 +52,8 @@ final class RecordForms {
         protected Class<?> computeValue(Class<?> type) {
             try {
                 return MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-                        .defineHiddenClass(new RecordForms(type).classFile(), true, MethodHandles.Lookup.ClassOption.NESTMATE)
+                        .defineHiddenClass(
+                                new RecordForms(type).classFile(), true, MethodHandles.Lookup.ClassOption.NESTMATE)
                         .lookupClass();
             } catch (IllegalAccessException hidden) {
                 throw new IllegalArgumentException(type + " has no compact form", hidden);
@@ -63,7 +73,8 @@ final class RecordForms {
 
     /** @param forms for each component that is no primitive. They may be filled in later, but before the first use */
     static CompactForm of(Class<?> type, CompactForm[] forms) throws ReflectiveOperationException {
-        return (CompactForm) CLASSES.get(type).getConstructor(CompactForm[].class).newInstance((Object) forms);
+        return (CompactForm)
+                CLASSES.get(type).getConstructor(CompactForm[].class).newInstance((Object) forms);
     }
 
     static boolean isPrimitive(Class<?> type) {
@@ -71,11 +82,18 @@ final class RecordForms {
     }
 
     private byte[] classFile() {
-        return ClassFile.of().build(made, form -> form.withSuperclass(FORM)
-                .withField(FORMS, FORM.arrayType(), ClassFile.ACC_PRIVATE | ClassFile.ACC_FINAL)
-                .withMethodBody(INIT_NAME, MethodTypeDesc.of(CD_void, FORM.arrayType()), ClassFile.ACC_PUBLIC, this::construct)
-                .withMethodBody("write", WRITE, ClassFile.ACC_PUBLIC, this::write)
-                .withMethodBody("read", READ, ClassFile.ACC_PUBLIC, this::read));
+        return ClassFile.of()
+                .build(
+                        made,
+                        form -> form.withSuperclass(FORM)
+                                .withField(FORMS, FORM.arrayType(), ClassFile.ACC_PRIVATE | ClassFile.ACC_FINAL)
+                                .withMethodBody(
+                                        INIT_NAME,
+                                        MethodTypeDesc.of(CD_void, FORM.arrayType()),
+                                        ClassFile.ACC_PUBLIC,
+                                        this::construct)
+                                .withMethodBody("write", WRITE, ClassFile.ACC_PUBLIC, this::write)
+                                .withMethodBody("read", READ, ClassFile.ACC_PUBLIC, this::read));
     }
 
     private void construct(CodeBuilder code) {
@@ -112,11 +130,15 @@ final class RecordForms {
         }
         ClassDesc[] parameters =
                 Arrays.stream(components).map(each -> descOf(each.getType())).toArray(ClassDesc[]::new);
-        code.invokespecial(record, INIT_NAME, MethodTypeDesc.of(CD_void, parameters)).areturn();
+        code.invokespecial(record, INIT_NAME, MethodTypeDesc.of(CD_void, parameters))
+                .areturn();
     }
 
     private CodeBuilder loadForm(CodeBuilder code, int component) {
-        return code.aload(0).getfield(made, FORMS, FORM.arrayType()).loadConstant(component).aaload();
+        return code.aload(0)
+                .getfield(made, FORMS, FORM.arrayType())
+                .loadConstant(component)
+                .aaload();
     }
 
     private static String methodFor(Class<?> primitive) {
