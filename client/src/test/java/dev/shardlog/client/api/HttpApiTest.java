@@ -113,25 +113,34 @@ class HttpApiTest {
 
     @Test
     void aSearchGoesToAnotherNodeWhileItsOwnIsStalledAndTheFirstAnswerCounts() {
-        CompletableFuture<Reply> woken = new CompletableFuture<>();
-        Node stalled = new Node(null);
-        stalled.late = woken;
+        Node one = new Node(null);
         Node other = new Node(null);
-        other.onRequest = () -> woken.complete(GREEN);
-        try (HttpApi api = api(stalled, other)) {
+        // Either may be the client's own. Only that one answers, and only once the second has been asked.
+        one.onRequest = () -> wakeIfAsked(other, one);
+        other.onRequest = () -> wakeIfAsked(one, other);
+        try (HttpApi api = api(one, other)) {
             assertThat(api.search("things", "{}").join().path("status").asString())
                     .isEqualTo("green");
+            assertThat(one.requests).hasValue(1);
             assertThat(other.requests).hasValue(1);
+        }
+    }
+
+    private static void wakeIfAsked(Node first, Node second) {
+        if (first.requests.get() > 0 && second.requests.get() > 0 && !second.late.isDone()) {
+            first.late.complete(GREEN);
         }
     }
 
     @Test
     void searchesLeaveANodeThatAnswersItsProbesAndNothingElse() {
-        Node slow = new Node(GREEN);
-        try (HttpApi api = api(slow, new Node(GREEN))) {
+        Node one = new Node(GREEN);
+        Node two = new Node(GREEN);
+        try (HttpApi api = api(one, two)) {
             for (int i = 0; i < 200; i++) {
                 api.search("things", "{}").join();
             }
+            Node slow = one.requests.get() > two.requests.get() ? one : two;
             slow.requests.set(0);
             slow.answersProbes = true;
             slow.answer = null;
@@ -146,12 +155,14 @@ class HttpApiTest {
 
     @Test
     void anotherNodesAnswerThatADocumentIsMissingEndsAStalledGet() {
-        Node slow = new Node(GREEN);
-        Node other = new Node(GREEN);
-        try (HttpApi api = api(slow, other)) {
+        Node one = new Node(GREEN);
+        Node two = new Node(GREEN);
+        try (HttpApi api = api(one, two)) {
             for (int i = 0; i < 200; i++) {
                 api.get("things", "a").join();
             }
+            Node slow = one.requests.get() > two.requests.get() ? one : two;
+            Node other = slow.equals(one) ? two : one;
             slow.answersProbes = true;
             slow.answer = null;
             other.answer = refusing(new Failure(Failure.Kind.NOT_FOUND, "no such document"));
