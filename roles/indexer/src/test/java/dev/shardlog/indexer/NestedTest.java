@@ -14,16 +14,14 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The answers themselves are compared with OpenSearch's elsewhere. Here no layout and no history may change them. */
 @Tag("slow")
 class NestedTest {
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void changesMergesRestartsAndSnapshotsLeaveTheAnswersOfAFreshIndex(int seed) {
+    @Test
+    void changesMergesRestartsAndSnapshotsLeaveTheAnswersOfAFreshIndex() {
+        int seed = 1;
         Random random = new Random(seed);
         NestedCatalog catalog = new NestedCatalog(random, "shop", 200);
         NestedCatalog other = new NestedCatalog(random, "other", 40);

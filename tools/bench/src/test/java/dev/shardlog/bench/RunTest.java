@@ -16,6 +16,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real processes, with faults. Only the promises that do not depend on this machine's speed are asserted. */
 @Tag("slow")
@@ -59,13 +61,14 @@ class RunTest {
                 .isTrue();
     }
 
-    @Test
-    void theRetailCatalogsSearchesAreJudgedFromEveryZone(@TempDir Path dir) throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", \"variants\": {\"median\": 4, \"sigma\": 0.8, \"max\": 100}"})
+    void theRetailCatalogsSearchesAreJudgedFromEveryZone(String variants, @TempDir Path dir) throws Exception {
         Scenario scenario = ScenarioFile.read(
                 Path.of("../../scenarios/smoke.json"),
                 List.of(
                         "cluster={\"shards\": 4, \"metadata\": 1, \"object_stores\": 1, \"zones\": 2}",
-                        "catalog={\"kind\": \"retail\", \"same_text_fraction\": 0.5}",
+                        "catalog={\"kind\": \"retail\", \"same_text_fraction\": 0.5" + variants + "}",
                         "duration_s=3",
                         "rate=200",
                         "keys.count=2000",

@@ -56,7 +56,7 @@ final class Inverter implements DocumentWalker.Sink, Closeable {
     /** Lucene must not divide a batch, whose size is bounded by the caller. */
     private static final double WHOLE_BATCH_MIB = 1900;
 
-    private final InvertedText texts = new InvertedText();
+    private final InvertedText texts;
     private final FieldNames names = new FieldNames();
     private final List<IndexableField> fields = new ArrayList<>();
     private final IndexWriter writer;
@@ -68,6 +68,11 @@ final class Inverter implements DocumentWalker.Sink, Closeable {
     private @Nullable Mapping walked;
 
     Inverter() throws IOException {
+        this(new InvertedText());
+    }
+
+    private Inverter(InvertedText texts) throws IOException {
+        this.texts = texts;
         this.writer = new IndexWriter(
                 new ByteBuffersDirectory(),
                 new IndexWriterConfig(Analyzers.of(Analysis.STANDARD))
@@ -126,7 +131,7 @@ final class Inverter implements DocumentWalker.Sink, Closeable {
         for (NestedObjects.Part child : objects.children()) {
             int space = ChildSpace.numberOf(child.path());
             if (!spaces.containsKey(space)) {
-                spaces.put(space, new Inverter());
+                spaces.put(space, new Inverter(new InvertedText(texts)));
             }
             spaces.get(space).addChild(row, mapping, child);
             counts.merge(space, 1, Integer::sum);

@@ -36,8 +36,20 @@ public final class InvertedText {
     private final Map<String, FieldWords> fields = new HashMap<>();
     private final List<String> ofDocument = new ArrayList<>();
     private final AsciiWords ascii = new AsciiWords();
+    /** Counts what a document and its nested objects take together. */
+    private final InvertedText whole;
+
     private long bytesOfDocument;
     private long stepsOfDocument;
+
+    public InvertedText() {
+        this.whole = this;
+    }
+
+    /** For the nested objects of another's documents. Each document ends there after its objects have ended here. */
+    public InvertedText(InvertedText whole) {
+        this.whole = whole;
+    }
 
     public boolean has(String name) {
         return fields.containsKey(name);
@@ -65,13 +77,13 @@ public final class InvertedText {
     /** Adds terms that the caller makes, unless the document has passed its bounds. */
     public void addTerms(int doc, String name, IOSupplier<List<BytesRef>> terms) throws IOException {
         FieldWords field = beginValue(doc, name);
-        if (bytesOfDocument < MOST_BYTES_OF_DOCUMENT && stepsOfDocument < WorkMeter.MOST_STEPS) {
+        if (whole.bytesOfDocument < MOST_BYTES_OF_DOCUMENT && whole.stepsOfDocument < WorkMeter.MOST_STEPS) {
             long stepsBefore = WorkMeter.ofThread().steps();
             for (BytesRef term : terms.get()) {
-                bytesOfDocument += BYTES_PER_WORD + term.length;
+                whole.bytesOfDocument += BYTES_PER_WORD + term.length;
                 field.word(term.bytes, term.offset, term.length, 1);
             }
-            stepsOfDocument += WorkMeter.ofThread().steps() - stepsBefore;
+            whole.stepsOfDocument += WorkMeter.ofThread().steps() - stepsBefore;
         }
     }
 
@@ -85,7 +97,7 @@ public final class InvertedText {
     }
 
     private void analyse(String text, Analyzer analyzer, FieldWords field) {
-        if (stepsOfDocument >= WorkMeter.MOST_STEPS) {
+        if (whole.stepsOfDocument >= WorkMeter.MOST_STEPS) {
             return;
         }
         WorkMeter meter = WorkMeter.ofThread();
@@ -94,14 +106,14 @@ public final class InvertedText {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             PositionIncrementAttribute step = tokens.addAttribute(PositionIncrementAttribute.class);
             tokens.reset();
-            while (bytesOfDocument < MOST_BYTES_OF_DOCUMENT && tokens.incrementToken()) {
+            while (whole.bytesOfDocument < MOST_BYTES_OF_DOCUMENT && tokens.incrementToken()) {
                 BytesRef word = term.getBytesRef();
-                bytesOfDocument += BYTES_PER_WORD + word.length;
+                whole.bytesOfDocument += BYTES_PER_WORD + word.length;
                 field.word(word.bytes, word.offset, word.length, step.getPositionIncrement());
             }
             tokens.end();
             field.skip(step.getPositionIncrement());
-            stepsOfDocument += meter.steps() - stepsBefore;
+            whole.stepsOfDocument += meter.steps() - stepsBefore;
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }

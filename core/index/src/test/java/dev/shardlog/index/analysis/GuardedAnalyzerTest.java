@@ -91,6 +91,18 @@ class GuardedAnalyzerTest {
     }
 
     @Test
+    void aDocumentsNestedObjectsShareThatBound() {
+        Analyzer analyzer = analyzer("{'tokenizer':'classic'}");
+        InvertedText objects = new InvertedText(new InvertedText());
+        long before = WorkMeter.ofThread().steps();
+        for (int object = 0; object < 500; object++) {
+            objects.add(object, "title", "a".repeat(2000), analyzer, false);
+            objects.endDocument((name, words) -> {});
+        }
+        assertThat(WorkMeter.ofThread().steps() - before).isLessThan(WorkMeter.MOST_STEPS * 11 / 10);
+    }
+
+    @Test
     void whereAGrowingTextIsCutOwesNothingToEarlierTexts() throws IOException {
         String recipe = "{'tokenizer':'keyword','char_filter':{'type':'mapping','mappings':['a=>bbbbbbbb']}}";
         Analyzer used = analyzer(recipe);

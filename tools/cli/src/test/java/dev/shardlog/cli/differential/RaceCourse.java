@@ -193,13 +193,23 @@ final class RaceCourse {
     }
 
     void bulk(int from, int to, IntFunction<String> lines) {
-        JsonNode answer = send(
-                "POST",
-                "/catalog/_bulk",
-                IntStream.range(from, to).mapToObj(lines).collect(Collectors.joining()));
+        JsonNode answer = sendUntilTaken(
+                "/catalog/_bulk", IntStream.range(from, to).mapToObj(lines).collect(Collectors.joining()));
         assertThat(answer.get("errors").booleanValue())
                 .as(() -> answer.findValue("error").toString())
                 .isFalse();
+    }
+
+    /** Either server may refuse a request, or some of its items, when writes come too fast. It then gets all of it again. */
+    JsonNode sendUntilTaken(String path, String body) {
+        while (true) {
+            Api.Answer answer = nodes.get(draw(nodes.size())).send("POST", path, body);
+            if (answer.status() != 429
+                    && answer.json().findValues("status").stream().noneMatch(status -> status.asInt(0) == 429)) {
+                assertThat(answer.status()).as(answer.json()::toString).isEqualTo(200);
+                return answer.json();
+            }
+        }
     }
 
     void search(String body) {

@@ -109,8 +109,7 @@ final class VariantCourse {
                 .limit(BULK)
                 .mapToObj(id -> "{'op':'" + op + "','id':'" + id + "','doc':" + doc.apply(id) + "}")
                 .collect(Collectors.joining(","));
-        course.send(
-                "POST",
+        course.sendUntilTaken(
                 "/catalog/_append",
                 "{\"producer\":" + course.send("POST", "/_log/producers", "").get("producer")
                         + ",\"sequence\":1,\"writes\":[" + writes.replace('\'', '"') + "]}");
