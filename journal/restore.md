@@ -25,7 +25,7 @@ None but the chosen ones was built or measured.
 | Who pins a base? | The commit that publishes the snapshot; **the coordinator** | An idle partition publishes nothing, and would hold its log for ever. Only the snapshot from which replicas crossed a gap is pinned by the upload that replaces it, since it has writes that the log lacks |
 | Which base is early enough? | By its date; **by its positions** | A wrong date would give a wrong index. The date decides only where cleanup has taken every record before the instant |
 | How does a reindex follow? | Log the feed's writes again; **copy the documents that they name** | An `add` that is repeated counts twice, and a condition or a rejection would turn out otherwise in the new index. Copying costs a get for each document, but only one for a busy document in each round |
-| Short retentions | Always keep bases; **from 30 s** | A snapshot is 5 to 18 s apart there, so bases would multiply the log that a retention of a second is chosen to free |
+| Short retentions | Always keep bases; **from 2 minutes** | Snapshots are a retention apart there, so bases would double the log that it is chosen to free. The first threshold, 30 s, would have broken the goal that cleanup follows within 30 s |
 
 ## What it leaves
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bases {
     /** A shorter retention is chosen for eager cleanup, which bases would delay by a large share. */
-    public static final Duration LEAST_RETENTION = Duration.ofSeconds(30);
+    public static final Duration LEAST_RETENTION = Duration.ofMinutes(2);
 
     static final String PREFIX = "bases/";
     private static final String HOLDS = "log-holds/";

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /** A restore gives what the ledger had at its instant. */
 @Tag("slow")
 class RestoreTest {
-    private static final Duration SHORT = Duration.ofSeconds(40);
+    private static final Duration SHORT = Bases.LEAST_RETENTION;
 
     @Test
     void eachGenerationOfANameComesBackWithItsMapping() {
@@ -55,20 +55,20 @@ class RestoreTest {
     void cleanupLeavesEveryInstantOfTheRetentionAcrossLayoutsAndNoMore() {
         JobScene scene = new JobScene(2, SHORT);
         Map<String, Map<String, Long>> ledgers = new LinkedHashMap<>();
-        for (int round = 0; round < 16; round++) {
+        for (int round = 0; round < 10; round++) {
             scene.switchTo(round % 2 == 0 ? SimCluster.OBJECTS : SimCluster.BROKERS);
-            if (round == 13) {
+            if (round == 8) {
                 scene.ask("PUT /_log/settings", "{'partitions':'4'}");
             }
             Map<String, Long> ledger = scene.feedFor("shop", 4);
             ledgers.put(scene.now(), ledger);
-            scene.world.runFor(Duration.ofSeconds(9));
+            scene.world.runFor(Duration.ofSeconds(36));
         }
         ClusterState state = scene.cluster.state();
         assertThat(state.layout().partitions()).hasSize(4);
         assertThat(state.shards()).allMatch(shard -> shard.chain().head() > 0);
         List<String> times = List.copyOf(ledgers.keySet());
-        for (int round = 13; round < 16; round++) {
+        for (int round = 7; round < 10; round++) {
             scene.restoreAndCheck(
                     "shop", times.get(round), "as-of-" + round, requireNonNull(ledgers.get(times.get(round))));
         }
@@ -76,7 +76,7 @@ class RestoreTest {
                         .toString())
                 .contains("status=400", "outside the retention");
 
-        scene.world.runFor(Duration.ofMinutes(12));
+        scene.world.runFor(Duration.ofMinutes(14));
         assertThat(Bases.of(scene.cluster.state()).all()).hasSize(4);
         assertThat(scene.cluster.bucket().keys(SnapshotPointers.PREFIX))
                 .filteredOn(key -> key.endsWith("/manifest"))
@@ -93,9 +93,9 @@ class RestoreTest {
         }
         Map<String, Long> ledger = scene.feedFor("shop", 4);
         String at = scene.now();
-        scene.startFeed("shop");
+        scene.feedFor("shop", 4);
         scene.switchTo(SimCluster.BROKERS);
-        scene.world.runFor(SHORT.minusSeconds(3));
+        scene.world.runFor(SHORT.minusSeconds(4));
         scene.restoreAndCheck("shop", at, "copy", ledger);
     }
 
