@@ -46,7 +46,7 @@ class CarelessInputTest {
                 .hasSizeLessThan(5000)
                 .startsWith("unknown op '😀")
                 .contains("😀...😀")
-                .endsWith("add or delete");
+                .endsWith("add_nested or delete");
     }
 
     private String load(String name, String content, String... options) throws IOException {
