@@ -89,6 +89,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [A search's messages](search-messages.md) | Compact encoding, fewer sources, and shared reads of the metadata |
 | [Storefront search](storefront-search.md) | Collapsing, highlights, query strings, functions and suggestions across partitions |
 | [Nested objects](nested-objects.md) | Where a variant lives, so that its price is one cell |
+| [Autocomplete, and shop platforms](shop-platforms.md) | Completions in plain postings, and the share of platforms' requests that work |
 | [Scrolls](scrolls.md) | A snapshot under a live feed, and where its cursor lives |
 | [Overload of searches](search-overload.md) | Gateways refuse early, and tokens share the lanes |
 | [Inverting a batch](batch-inversion.md) | A counting sort builds each refresh's segment, in place of Lucene's inverter |

@@ -19,5 +19,14 @@ None of the options below was built twice; the losers were ruled out on paper.
 
 The cursor moves last, once the page has been worded. If that step's outcome cannot be learnt, the client gets a 404 and not a 503, since a retry could skip a page.
 
-**What it costs.** Each page goes through the matches again, so a whole scroll is quadratic in them, with a small constant. [Storefront search](storefront-search.md) has timings.
-An order by place within the pinned views would make it linear, and is the next step if exports of tens of millions matter.
+**What it costs.** At first each page went through all the matches, so a whole scroll was quadratic. An order by place would cure only unsorted scrolls.
+Now a pass finds eight times as many hits as the last, up to 131,072, and `HitsAhead` keeps them with the pin, at 12 bytes each. That works for every sort. Past that size the passes still grow with the index, but are some 130 times fewer for pages of 1,000.
+
+One indexer's search alone, without sources, in pages of 1,000 by `_doc`, on a busy machine; three alternating runs, of which the first was cold:
+
+| Hits | A pass for each page | With `HitsAhead` |
+|---|---|---|
+| 71,966 | 637, 219, 227 ms | 317, 110, 113 ms |
+| 287,129 | 1,750, 1,416, 1,294 ms | 684, 632, 607 ms |
+
+It has not been timed beside OpenSearch again; [Storefront search](storefront-search.md) has the earlier timings. A point in time still takes a pass for each page.

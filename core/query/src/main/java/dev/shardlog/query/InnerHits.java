@@ -43,6 +43,9 @@ final class InnerHits {
         ArrayNode values = topHits.arrayNode()
                 .addAll(groups.stream().filter(group -> !group.isMissingNode()).toList());
         ObjectNode search = Json.object().put("size", 0);
+        if (request.has("indices_boost")) {
+            search.set("indices_boost", request.get("indices_boost"));
+        }
         ObjectNode query = search.putObject("query").putObject("bool");
         query.putArray("must").addAll(Json.elements(request.path("query")));
         ArrayNode any = query.putArray("filter")

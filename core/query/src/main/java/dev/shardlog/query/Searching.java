@@ -238,6 +238,10 @@ public final class Searching {
         private final SearchParameters parameters;
         private final byte[] body;
         private final Parser parse;
+
+        /** A guess would not notice if such a name changed. Between a scroll's pages one could too, so there the parser refuses them. */
+        private final boolean namesIndexes;
+
         private final PinClient.@Nullable Pin pin;
 
         private SearchMemory.Reservation reserved = memory.reserve();
@@ -248,6 +252,7 @@ public final class Searching {
             this.parameters = parameters;
             this.body = body;
             this.parse = parse;
+            this.namesIndexes = pin == null && NamedIndexes.mayBeIn(body);
         }
 
         CompletableFuture<JsonReply> answer(Function<Result, CompletableFuture<JsonReply>> word) {
@@ -269,7 +274,9 @@ public final class Searching {
             return access.begin().thenCompose(known -> {
                 scatter.admit(known, parameters.token());
                 CompletableFuture<Access.Dated> confirmed = access.confirmed(parameters.maxStalenessMillis());
-                Guess guess = pin == null && guessesHold && NameResolver.isQuick(known, names) ? guess(known) : null;
+                Guess guess = pin == null && guessesHold && !namesIndexes && NameResolver.isQuick(known, names)
+                        ? guess(known)
+                        : null;
                 return confirmed.thenCompose(dated -> {
                     ClusterState state = dated.state();
                     guessesHold = Scatter.isAlike(known, state);
@@ -313,9 +320,13 @@ public final class Searching {
                     .mapToLong(mapping -> body.length + 8L * mapping.fields().size())
                     .sum();
             long nowMillis = access.metadata.nowMicros() / 1000;
-            return offload.run(work, () -> {
+            return offload.run(namesIndexes ? Long.MAX_VALUE : work, () -> {
                         own.add(SearchMemory.parsedBytes(body) * Math.max(1, indexes.size()));
-                        return parse.apply(indexes, parameters.over(Json.read(body)), nowMillis, own);
+                        ObjectNode json = parameters.over(Json.read(body));
+                        if (namesIndexes) {
+                            new NamedIndexes(state, indexes).resolve(json);
+                        }
+                        return parse.apply(indexes, json, nowMillis, own);
                     })
                     .thenCompose(request -> {
                         Scatter.Caller caller = new Scatter.Caller(

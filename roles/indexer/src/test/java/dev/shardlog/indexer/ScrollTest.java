@@ -125,6 +125,19 @@ class ScrollTest {
     }
 
     @Test
+    void aSearchMayNameIndexesButAScrollMayNot() {
+        String query =
+                "{'indices_boost':[{'*-b':3},{'shop-b':5}],'query':{'term':{'_index':{'value':'shop-*','boost':2}}}}";
+        JsonNode hits = rig.search("shop*", query.replace('\'', '"')).get("hits");
+        assertThat(hits.at("/total/value").intValue()).isEqualTo(PRODUCTS);
+        assertThat(hits.findValuesAsString("_index")).containsOnly("shop-b");
+        assertThat(hits.get("max_score").floatValue()).isEqualTo(6);
+        assertThatThrownBy(() -> start(query))
+                .hasMessageContaining("[indices_boost]")
+                .hasMessageContaining("[_index]");
+    }
+
+    @Test
     void slicesShareTheHitsAmongThem() {
         List<String> hits = new ArrayList<>();
         for (int slice = 0; slice < 3; slice++) {

@@ -186,6 +186,7 @@ public final class OddInput {
         String query = oneOf(List.of(
                 "{'term':{F:V}}",
                 "{'match':{F:V}}",
+                "{'term':{'_index':V}}",
                 "{'terms':{F:[V,1]}}",
                 "{'range':{F:{'gt':V}}}",
                 "{'range':{F:{'lte':V}}}",
@@ -212,6 +213,7 @@ public final class OddInput {
                 "{'boosting':{'positive':{'match_all':{}},'negative':{'exists':{'field':F}},'negative_boost':V}}"));
         String rest = oneOf(List.of(
                 "'size':3",
+                "'indices_boost':[{'d*':V},{F:2}]",
                 "'fields':[F,'*'],'timeout':'0ms'",
                 "'fields':[{'field':F,'format':V}],'stored_fields':'*'",
                 "'suggest':{'x':{'prefix':V,'completion':{'field':'a','skip_duplicates':true}}}",

@@ -8,6 +8,7 @@ import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.aggregations.AggregationParser;
 import dev.shardlog.query.hits.HitDetails;
 import dev.shardlog.query.hits.Paging;
+import dev.shardlog.query.queries.Boost;
 import dev.shardlog.query.queries.FunctionScore;
 import dev.shardlog.query.queries.MatchAll;
 import dev.shardlog.query.queries.Nested;
@@ -41,6 +42,9 @@ public record SearchPlan(
 
     public static final long NO_TIMEOUT = Long.MAX_VALUE;
 
+    /** Stands for {@code indices_boost} once its aliases are resolved. */
+    public static final String BOOSTS = "indices_boost.";
+
     private static final String QUERY = "query";
     private static final String POST_FILTER = "post_filter";
     private static final String SLICE = "slice";
@@ -51,7 +55,7 @@ public record SearchPlan(
 
     /** The members of a request that each index reads in its own way. */
     public static final List<String> KEYS = Stream.concat(
-                    Stream.of(QUERY, POST_FILTER, SLICE, MIN_SCORE), HitDetails.KEYS.stream())
+                    Stream.of(QUERY, POST_FILTER, SLICE, MIN_SCORE, BOOSTS), HitDetails.KEYS.stream())
             .toList();
 
     /** @param aggregations has read those of the request */
@@ -73,6 +77,10 @@ public record SearchPlan(
 
     public static Search.Scope scopeOf(QueryParser parser, String index, JsonNode queries) {
         Query query = queries.has(QUERY) ? parser.parse(queries.get(QUERY)) : new MatchAll();
+        JsonNode boost = queries.path(BOOSTS).path(parser.mapping().name());
+        if (!boost.isMissingNode()) {
+            query = new Boost(query, Boost.parseFactor(Json.scalar("indices_boost", boost)));
+        }
         if (queries.has(MIN_SCORE)) {
             query = FunctionScore.atLeast(query, (float) Json.number(queries, MIN_SCORE, 0));
         }

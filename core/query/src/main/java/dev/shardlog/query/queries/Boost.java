@@ -15,7 +15,7 @@ public record Boost(Query query, float factor) implements Query {
                 : query;
     }
 
-    static float parseFactor(String text) {
+    public static float parseFactor(String text) {
         float factor = Values.decimal("boost", text).floatValue();
         if (factor < 0 || !Float.isFinite(factor)) {
             throw Failure.invalid("[boost] must be a finite number from 0 up");
