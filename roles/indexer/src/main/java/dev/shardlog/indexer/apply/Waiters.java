@@ -39,6 +39,10 @@ public final class Waiters {
         return waiter.result();
     }
 
+    public boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
     public void check(boolean giveUp) {
         List<Waiter> all = waiting;
         waiting = new ArrayList<>();

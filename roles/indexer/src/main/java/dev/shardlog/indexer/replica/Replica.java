@@ -52,6 +52,9 @@ import java.util.stream.Stream;
 public final class Replica implements LocalCopy {
     private static final Duration MAPPING_RETRY = Duration.ofMillis(20);
 
+    /** Each writer's answer comes alone, and a round costs as much as ten writes. So unless someone waits, they begin this far apart. */
+    private static final Duration ROUND_GAP = Duration.ofMillis(4);
+
     /** The workers of a partition, which outlive its replicas. */
     public record Workers(Worker apply, Worker index, SegmentJobs.Workers jobs) {}
 
@@ -131,7 +134,7 @@ public final class Replica implements LocalCopy {
                 new UnbrokenLog(loop, around.log(), around.metadata(), partition, applied, applier.openedEpochs()),
                 partition.shards(),
                 bufferBytes / 2,
-                applySoon::request,
+                this::applyInTime,
                 gone -> end(gone.getMessage(), true));
         this.gets = new WaitingGets(loop, waiters, feeds, slot -> applied[slot], read -> run(workers.apply(), read));
         this.indexing = new Indexing(around.exchange(), this, around.tuning().refreshPeriod());
@@ -160,6 +163,13 @@ public final class Replica implements LocalCopy {
         return owner != null && owner.up() && state.shard(shard).isOpen();
     }
 
+    private void applyInTime() {
+        applySoon.request();
+        if (!waiters.isEmpty()) {
+            applySoon.hurry();
+        }
+    }
+
     private void apply() {
         gets.update();
         if (closed || applying) {
@@ -173,6 +183,7 @@ public final class Replica implements LocalCopy {
         }
         installing = false;
         applying = true;
+        applySoon.restFor(ROUND_GAP);
         ClusterState state = around.metadata().state();
         boolean proposes = !extendingMapping;
         long mostPending = Math.min(isFull() ? Long.MAX_VALUE : mostPendingBytes(), memory.mostPendingBytes());
@@ -202,7 +213,10 @@ public final class Replica implements LocalCopy {
             }
             // Shards that wait for a mapping are tried again when it is settled, or when others have work.
             if (moved || installing || !progress.waiting() || !extendingMapping) {
-                applySoon.request();
+                applyInTime();
+            }
+            if (installing || works.stream().anyMatch(work -> applied[work.slot()] < work.slice().next())) {
+                applySoon.hurry();
             }
         });
     }
@@ -317,6 +331,7 @@ public final class Replica implements LocalCopy {
         int slot = slotOf(get.shard());
         if (applied[slot] < get.tail()) {
             around.log().hurry(get.shard());
+            applySoon.hurry();
         }
         return gets.add(slot, get.tail(), get.id(), () -> {
             IndexerMessages.Found found = applier.get(around.metadata().state(), slot, get.index(), get.id());
@@ -331,6 +346,7 @@ public final class Replica implements LocalCopy {
         int[] slots = Arrays.stream(shards).map(this::slotOf).toArray();
         WantedOutcomes wanted = new WantedOutcomes(slots, positions, filters, room, applied.length);
         feeds.hurry(applied, wanted.floors);
+        applySoon.hurry();
         CompletableFuture<List<Outcome>> result = new CompletableFuture<>();
         collect(wanted, result);
         return result;
