@@ -22,7 +22,9 @@ public record Shortages(List<Stretch> stretches) {
     /** The answer of {@link #asOf} for a write that may use everything. */
     public static final long NONE = Long.MAX_VALUE;
 
-    private static final Shortages EMPTY = new Shortages(List.of());
+    public static final Shortages EMPTY = new Shortages(List.of());
+
+    private static final String PREFIX = "shortages/";
 
     /** Their names are stored. */
     public enum Kind {
@@ -41,6 +43,11 @@ public record Shortages(List<Stretch> stretches) {
 
     /** Positions {@code from} (included) to {@code to} (excluded), and the version of the metadata that they may use. */
     public record Stretch(long from, long to, long asOf) {}
+
+    public static boolean anyIn(ClusterState state) {
+        String first = state.values().ceilingKey(PREFIX);
+        return first != null && first.startsWith(PREFIX);
+    }
 
     public static Shortages of(ClusterState state, Kind kind, int shard) {
         Stored stored = state.values().get(keyOf(kind, shard));
@@ -92,6 +99,6 @@ public record Shortages(List<Stretch> stretches) {
     }
 
     private static String keyOf(Kind kind, int shard) {
-        return "shortages/" + kind.name().toLowerCase(Locale.ROOT) + "/" + shard;
+        return PREFIX + kind.name().toLowerCase(Locale.ROOT) + "/" + shard;
     }
 }

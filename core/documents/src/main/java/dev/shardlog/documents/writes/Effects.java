@@ -37,12 +37,17 @@ public final class Effects {
     private final Documents documents;
     private final Mappings mappings;
     private final ClusterState state;
+    private final boolean hasShortages;
     private @Nullable Proposal proposal;
+
+    /** That of the last write, which the next is likely to share. */
+    private @Nullable Mapping latest;
 
     public Effects(Documents documents, Mappings mappings, ClusterState state) {
         this.documents = documents;
         this.mappings = mappings;
         this.state = state;
+        this.hasShortages = Shortages.anyIn(state);
     }
 
     /** The command that waiting writes need, if {@link ShardEffects#plan} has found any. */
@@ -76,6 +81,17 @@ public final class Effects {
                 && conditions != null
                 && conditions.has(Conditions.KEEP_ABSENT)
                 && !conditions.has(Conditions.OR_CREATE);
+    }
+
+    private @Nullable Mapping mappingOf(String scope) {
+        if (latest == null || !latest.index().equals(scope)) {
+            latest = mappings.find(state, scope);
+        }
+        return latest;
+    }
+
+    private Shortages shortages(Shortages.Kind kind, int shard) {
+        return hasShortages ? Shortages.of(state, kind, shard) : Shortages.EMPTY;
     }
 
     public ShardEffects of(Notes notes) {
@@ -124,8 +140,8 @@ public final class Effects {
         private ShardEffects(Notes notes) {
             this.notes = notes;
             this.doubts = new Doubts(notes);
-            this.ofIndexes = Shortages.of(state, Shortages.Kind.INDEXES, notes.shard());
-            this.ofFields = Shortages.of(state, Shortages.Kind.FIELDS, notes.shard());
+            this.ofIndexes = shortages(Shortages.Kind.INDEXES, notes.shard());
+            this.ofFields = shortages(Shortages.Kind.FIELDS, notes.shard());
         }
 
         /** Null, with nothing of it applied, if the write has to wait for the metadata. */
@@ -197,7 +213,7 @@ public final class Effects {
             if (asOf != Shortages.NONE && !Mappings.existed(state, scope, asOf)) {
                 return Outcome.refused(Outcome.Kind.REJECTED, Shortages.Kind.INDEXES.reason());
             }
-            Mapping mapping = mappings.find(state, scope);
+            Mapping mapping = mappingOf(scope);
             if (mapping != null) {
                 // A later mapping may have fields that a later shortage keeps from this write.
                 return mapping.version() > state.version() ? null : change(mapping, turn);

@@ -90,15 +90,11 @@ final class ColumnWriter {
     /** Returns whether it is the first change since the last view. */
     boolean set(int doc, long[] values) {
         boolean first = pending.isEmpty();
-        if (!pending.containsKey(doc)
-                && Arrays.equals(values, column.loadedCells().get(doc))) {
-            return false;
-        }
         pending.put(doc, values);
         return first;
     }
 
-    /** What {@link #write} will replace. */
+    /** What {@link #write} will replace. Only now are the cells read, so that their cache misses overlap. */
     OldValues oldValues() {
         int[] docs = OldValues.docsOf(pending);
         Cells cells = column.loadedCells();
@@ -106,7 +102,16 @@ final class ColumnWriter {
         for (int i = 0; i < docs.length; i++) {
             old[i] = cells.get(docs[i]);
         }
-        return new OldValues(docs, old);
+        int count = 0;
+        for (int i = 0; i < docs.length; i++) {
+            if (!Arrays.equals((long[]) old[i], pending.get(docs[i]))) {
+                docs[count] = docs[i];
+                old[count++] = old[i];
+            }
+        }
+        return count == docs.length
+                ? new OldValues(docs, old)
+                : new OldValues(Arrays.copyOf(docs, count), Arrays.copyOf(old, count));
     }
 
     void write(int[] docs, Revision revision) throws IOException {

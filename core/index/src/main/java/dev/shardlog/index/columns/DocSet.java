@@ -54,14 +54,28 @@ public sealed interface DocSet {
             case Listed(int[] docs)
             when docs.length + more.length > maxDoc / 512 ->
                 grow(grow(new Marked(new FixedBitSet(maxDoc), 0), docs, maxDoc), more, maxDoc);
-            case Listed(int[] docs) ->
-                new Listed(IntStream.concat(
-                                Arrays.stream(docs),
-                                Arrays.stream(more).filter(doc -> Arrays.binarySearch(docs, doc) < 0))
-                        .sorted()
-                        .distinct()
-                        .toArray());
+            case Listed(int[] docs) -> new Listed(union(docs, more));
         };
+    }
+
+    private static int[] union(int[] docs, int[] more) {
+        int[] both = new int[docs.length + more.length];
+        int size = 0;
+        int from = 0;
+        int[] rising = more.clone();
+        Arrays.sort(rising);
+        for (int doc : rising) {
+            if (size > 0 && both[size - 1] == doc) {
+                continue;
+            }
+            int to = seek(docs, from, docs.length, doc);
+            System.arraycopy(docs, from, both, size, to - from);
+            size += to - from;
+            both[size++] = doc;
+            from = to < docs.length && docs[to] == doc ? to + 1 : to;
+        }
+        System.arraycopy(docs, from, both, size, docs.length - from);
+        return Arrays.copyOf(both, size + docs.length - from);
     }
 
     /** Like {@link #seek}, but quicker if the place is near. */

@@ -23,7 +23,9 @@ final class Revision {
     Revision(long number, Map<Object, OldValues> replaced) {
         this.number = number;
         this.replaced = replaced;
-        this.bytes =
-                BYTES + replaced.values().stream().mapToLong(OldValues::bytes).sum();
+        this.bytes = BYTES;
+        for (OldValues old : replaced.values()) {
+            bytes += old.bytes();
+        }
     }
 }

@@ -3,22 +3,22 @@ package dev.shardlog.index.store;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.sources.SourceFile;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a segment's documents that have changed since it was built, by number, for one thread. It is a tree that copies
- * a node before it changes one that a {@link Frozen} shares, so freezing costs nothing and may last.
+ * The rows of a segment's documents that have changed since it was built, by number, for one thread. They lie in
+ * {@link RowBlock}s, since the collector would spend much time on an object for each. Each change has a <b>stamp</b>, and a
+ * {@link Frozen} passes over those that are later than its own, so freezing costs nothing and may last.
  */
 final class ChangedRows {
-    /** For each level below the root, the bits of a document's number that choose among its children. */
-    private static final int[] BITS = {5, 5, 4};
-
-    private static final int BELOW_ROOT = 14;
-
-    /** An array's header, and a share of the tree. */
-    private static final int OVERHEAD_BYTES = 32;
+    private static final int GROUP_BITS = 5;
+    private static final int GROUP_SHIFT = GROUP_BITS + RowBlock.BITS;
+    private static final int BLOCKS = 1 << GROUP_BITS;
+    private static final RowBlock[] NO_ROWS = emptyGroup();
+    private static final byte[] NO_ROW = {};
 
     /** Takes rows in the order of their documents, for as long as it returns true. */
     interface Visitor {
@@ -26,10 +26,24 @@ final class ChangedRows {
     }
 
     /** The rows at one instant. Any thread may read it. */
-    record Frozen(@Nullable Object[] root, int count) {
+    static final class Frozen {
+        private final RowBlock[][] groups;
+        private final long stamp;
+        private final int count;
+
+        private Frozen(RowBlock[][] groups, long stamp, int count) {
+            this.groups = groups;
+            this.stamp = stamp;
+            this.count = count;
+        }
+
+        int count() {
+            return count;
+        }
+
         @Nullable
         Row get(int doc) {
-            return find(root, doc);
+            return blockOf(groups, doc).get(placeOf(doc), stamp);
         }
 
         /** @param built the document as its segment has it */
@@ -39,80 +53,85 @@ final class ChangedRows {
         }
 
         void forEach(int fromDoc, Visitor visitor) throws IOException {
-            walk(root, 0, 0, BELOW_ROOT, fromDoc, visitor);
+            for (int doc = fromDoc; doc < groups.length << GROUP_SHIFT; doc++) {
+                if (blockOf(groups, doc).equals(RowBlock.EMPTY)) {
+                    doc |= RowBlock.DOCUMENTS - 1;
+                } else if (get(doc) instanceof Row row && !visitor.visit(doc, row)) {
+                    return;
+                }
+            }
         }
     }
 
-    /** A node's last element is the token that was current when it was made. Only such a node may be changed. */
-    private Object token = new Object();
+    /** A {@link Frozen} may share both levels, so they are copied when a block is replaced. That is seldom. */
+    private RowBlock[][] groups;
 
-    private @Nullable Object[] root;
+    private boolean shared;
+    private long stamp;
     private int count;
     private long bytes;
 
-    /** Of all the rows that have ever been replaced or removed. */
+    /** Of all the blocks that have ever been replaced. */
     private final AtomicLong replacedBytes = new AtomicLong();
 
     ChangedRows(int documents) {
-        this.root = new Object[(documents >>> BELOW_ROOT) + 2];
+        this.groups = new RowBlock[(documents >>> GROUP_SHIFT) + 1][];
+        Arrays.fill(groups, NO_ROWS);
+    }
+
+    private static RowBlock[] emptyGroup() {
+        RowBlock[] group = new RowBlock[BLOCKS];
+        Arrays.fill(group, RowBlock.EMPTY);
+        return group;
+    }
+
+    private static RowBlock blockOf(RowBlock[][] groups, int doc) {
+        return groups[doc >>> GROUP_SHIFT][(doc >>> RowBlock.BITS) % BLOCKS];
+    }
+
+    private static int placeOf(int doc) {
+        return doc & (RowBlock.DOCUMENTS - 1);
     }
 
     @Nullable
     Row get(int doc) {
-        return find(root, doc);
+        return blockOf(groups, doc).get(placeOf(doc), stamp);
     }
 
-    private static @Nullable Row find(@Nullable Object[] root, int doc) {
-        Object found = root[doc >>> BELOW_ROOT];
-        int shift = BELOW_ROOT;
-        for (int level = 0; level < BITS.length && found != null; level++) {
-            shift -= BITS[level];
-            found = ((Object[]) found)[(doc >>> shift) & ((1 << BITS[level]) - 1)];
-        }
-        return found == null ? null : new Row((byte[]) found);
+    boolean has(int doc) {
+        return blockOf(groups, doc).has(placeOf(doc));
+    }
+
+    /** See {@link KeyHints#prefetch}. */
+    int touch(int doc, int depth) {
+        return blockOf(groups, doc).touch(placeOf(doc), depth);
     }
 
     /** @param row null to remove it */
     void set(int doc, @Nullable Row row) {
-        root = own(root, 0);
-        @Nullable Object[] node = root;
-        int shift = BELOW_ROOT;
-        int index = doc >>> shift;
-        for (int bits : BITS) {
-            @Nullable Object[] child = own((Object[]) node[index], bits);
-            node[index] = child;
-            node = child;
-            shift -= bits;
-            index = (doc >>> shift) & ((1 << bits) - 1);
+        byte[] given = row == null ? NO_ROW : row.bytes();
+        RowBlock block = blockOf(groups, doc);
+        count -= block.count();
+        bytes -= block.bytes();
+        if (!block.append(placeOf(doc), given, stamp)) {
+            replacedBytes.setOpaque(replacedBytes.getPlain() + block.outdatedBy(placeOf(doc)));
+            block = block.with(placeOf(doc), given);
+            RowBlock[] group = groups[doc >>> GROUP_SHIFT].clone();
+            group[(doc >>> RowBlock.BITS) % BLOCKS] = block;
+            groups = shared ? groups.clone() : groups;
+            shared = false;
+            groups[doc >>> GROUP_SHIFT] = group;
         }
-        if (node[index] instanceof byte[] old) {
-            count--;
-            bytes -= old.length + OVERHEAD_BYTES;
-            replacedBytes.setOpaque(replacedBytes.getPlain() + old.length + OVERHEAD_BYTES);
-        }
-        node[index] = row == null ? null : row.bytes();
-        if (row != null) {
-            count++;
-            bytes += row.bytes().length + OVERHEAD_BYTES;
-        }
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private @Nullable Object[] own(@Nullable Object @Nullable [] node, int bits) {
-        if (node != null && node[node.length - 1] == token) {
-            return node;
-        }
-        @Nullable Object[] owned = node == null ? new Object[(1 << bits) + 1] : node.clone();
-        owned[owned.length - 1] = token;
-        return owned;
+        count += block.count();
+        bytes += block.bytes();
     }
 
     Frozen freeze() {
-        token = new Object();
-        return new Frozen(root, count);
+        shared = true;
+        return new Frozen(groups, stamp++, count);
     }
 
-    /** Tells any thread, later, the most that the present rows weigh which have been replaced by then. */
+    /** Tells any thread, later, the most that the present blocks weigh which have been replaced by then. */
     LongSupplier outdatedBytes() {
         long all = bytes;
         long before = replacedBytes.getPlain();
@@ -126,21 +145,5 @@ final class ChangedRows {
 
     long bytes() {
         return bytes;
-    }
-
-    private static boolean walk(@Nullable Object[] node, int level, int first, int shift, int fromDoc, Visitor visitor)
-            throws IOException {
-        for (int index = Math.max(0, fromDoc - first) >>> shift; index < node.length - 1; index++) {
-            int doc = first + (index << shift);
-            boolean more = switch (node[index]) {
-                case byte[] row -> visitor.visit(doc, new Row(row));
-                case Object[] child -> walk(child, level + 1, doc, shift - BITS[level], fromDoc, visitor);
-                case null, default -> true;
-            };
-            if (!more) {
-                return false;
-            }
-        }
-        return true;
     }
 }

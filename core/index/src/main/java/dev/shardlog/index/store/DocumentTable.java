@@ -1,5 +1,6 @@
 package dev.shardlog.index.store;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.mapping.Mapping;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * {@link PendingDocuments}, or else among the {@link ShownDocuments}. One that is pending may be shown too, in an older state.
  */
 final class DocumentTable implements Documents {
+    private static final int OFFERED_TOGETHER = 64;
+    private static final int OFFERED_BYTES = 64 << 10;
+
     /** A document that exists: it is pending, or else it has a place. */
     private record Found(
             Row row, @Nullable Pending pending, @Nullable Place place, long[] readBytes) implements StoredDocument {
@@ -154,6 +158,10 @@ final class DocumentTable implements Documents {
         } else {
             Pending added = pending.add(lookup.key, row, cut.text(), note ? PendingDocuments.NEVER : now.seqNo());
             added.unseen = old == null;
+            if (old != null && old.place != null) {
+                added.shownIn = old.place.segment().stored.id();
+                added.shownAt = old.place.doc();
+            }
         }
     }
 
@@ -181,12 +189,20 @@ final class DocumentTable implements Documents {
     }
 
     private void delete(Found old) throws IOException {
-        Place place = old.place;
         if (old.pending != null) {
             pending.remove(old.pending);
-            place = shown.find(old.pending.key);
+            hide(old.pending);
+        } else if (old.place != null) {
+            shown.kill(old.place.segment(), old.place.doc());
         }
-        if (place != null) {
+    }
+
+    /** Ends the older state that views may show. Its row is read only if it has moved. */
+    private void hide(Pending waiting) throws IOException {
+        TableSegment known = waiting.shownIn == null ? null : shown.withId(waiting.shownIn);
+        if (known != null && known.live.get(waiting.shownAt)) {
+            shown.kill(known, waiting.shownAt);
+        } else if (!waiting.unseen && shown.find(waiting.key) instanceof Place place) {
             shown.kill(place.segment(), place.doc());
         }
     }
@@ -226,23 +242,40 @@ final class DocumentTable implements Documents {
         return countOf(shard)[0] >= mostInShard;
     }
 
+    /** Offers some of a segment's next documents, and returns how many. */
+    int offer(TableSegment segment, int most) throws IOException {
+        int count = Math.min(Math.min(most, OFFERED_TOGETHER), segment.stored.documents() - segment.installed);
+        List<Row> rows = new ArrayList<>(count);
+        List<DocumentKey> keys = new ArrayList<>(count);
+        long bytes = 0;
+        while (rows.size() < count && bytes < OFFERED_BYTES) {
+            Row row = segment.reader.row(segment.installed + rows.size());
+            rows.add(row);
+            keys.add(row.key());
+            bytes += row.bytes().length;
+        }
+        shown.prefetch(keys);
+        for (int i = 0; i < rows.size(); i++) {
+            offer(segment, rows.get(i), keys.get(i));
+        }
+        return rows.size();
+    }
+
     /**
      * Offers a segment's next document. It moves there if its text is that of a state which views may show, and which has been
      * applied here. So a segment from anywhere, at any time, changes no document.
      */
-    void offer(TableSegment segment) throws IOException {
+    private void offer(TableSegment segment, Row offered, DocumentKey key) throws IOException {
         last = null;
         int doc = segment.installed++;
-        Row offered = segment.reader.row(doc);
-        DocumentKey key = offered.key();
         Pending waiting = pending.get(key);
-        Place old = waiting != null && waiting.unseen ? null : shown.find(key);
         Place here = new Place(segment, doc, offered);
         List<Edit> edits = waiting == null ? null : editsToShow(here, waiting.row);
         Row row;
         if (waiting != null && edits != null) {
             row = waiting.row;
             pending.remove(waiting);
+            hide(waiting);
         } else if (waiting != null && waiting.since <= offered.seqNo() && offered.seqNo() < waiting.row.seqNo()) {
             // It has changed again. Without this, a document that changes all the time would never be shown.
             row = offered;
@@ -251,19 +284,20 @@ final class DocumentTable implements Documents {
             if (offered.hasTextOf(waiting.row)) {
                 pending.change(waiting, waiting.row, waiting.text);
             }
+            hide(waiting);
             waiting.unseen = false;
             long builtAt = segment.stored.positions().getOrDefault(waiting.shard, 0L);
             pending.showUpTo(waiting, Math.clamp(builtAt, offered.seqNo() + 1, waiting.row.seqNo()));
-        } else if (old != null && (old.isSetAside() || !here.isSetAside())) {
+        } else {
+            Place old = waiting != null && waiting.unseen ? null : shown.find(key);
+            if (old == null || (here.isSetAside() && !old.isSetAside())) {
+                return;
+            }
             row = old.row();
             edits = editsToShow(here, row);
-        } else {
-            return;
-        }
-        if (edits == null) {
-            return;
-        }
-        if (old != null) {
+            if (edits == null) {
+                return;
+            }
             shown.kill(old.segment(), old.doc());
         }
         shown.revive(segment, doc);

@@ -1,5 +1,6 @@
 package dev.shardlog.index.store;
 
+import dev.shardlog.index.sources.DocumentKey;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.writes.Documents;
@@ -261,6 +262,11 @@ public final class IndexStore {
         return table;
     }
 
+    /** Makes the writes to these documents quicker, if they follow soon. */
+    public void prefetch(List<DocumentKey> keys) {
+        shown.prefetch(keys);
+    }
+
     /** How much of its {@link #documents} has been read so far. A small write to a large document reads all of it. */
     public long readBytes() {
         return table.readBytes();
@@ -449,7 +455,7 @@ public final class IndexStore {
     private void relieveAtOnce() throws IOException {
         TableSegment built = shown.add(requireNonNull(relief()).build().get());
         while (!built.isInstalled()) {
-            table.offer(built);
+            var _ = table.offer(built, INSTALLED_AT_ONCE);
         }
         planner.noteInstalled(built.stored.id());
     }
@@ -491,8 +497,8 @@ public final class IndexStore {
             if (next == null || left == 0) {
                 return next != null;
             }
-            for (; left > 0 && !next.isInstalled(); left--) {
-                table.offer(next);
+            while (left > 0 && !next.isInstalled()) {
+                left -= table.offer(next, left);
             }
             if (next.isInstalled()) {
                 uninstalled.remove(next.stored.id());

@@ -28,6 +28,9 @@ final class KeyHints {
     /** With more, too few bits of the hash would be left to tell neighbours apart. */
     private static final int MOST_SLOTS = 1 << 25;
 
+    /** So many reads lead from a hint to its row, each to the next. */
+    private static final int DEPTH = 3;
+
     private final long mostSlots;
 
     /** By number, less one. */
@@ -35,6 +38,10 @@ final class KeyHints {
 
     private long[] slots = new long[WAYS];
     private int used;
+
+    /** Keeps the compiler from leaving out what {@link #prefetch} reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     KeyHints(long mostBytes) {
         this.mostSlots = Math.min(MOST_SLOTS, mostBytes / Long.BYTES);
@@ -60,11 +67,47 @@ final class KeyHints {
     @Nullable
     Place find(DocumentKey key) throws IOException {
         long hint = slots[slotOf(key.hash())];
-        if (hint == 0 || !isFor(hint, key.hash())) {
-            return null;
+        TableSegment segment = segmentOf(hint, key);
+        return segment == null ? null : segment.placeAt(docOf(hint), key);
+    }
+
+    private @Nullable TableSegment segmentOf(long hint, DocumentKey key) {
+        return hint == 0 || !isFor(hint, key.hash())
+                ? null
+                : segments.get(((int) (hint >>> DOC_BITS) & MOST_SEGMENTS) - 1);
+    }
+
+    private static int docOf(long hint) {
+        return (int) hint & (SourceFile.MOST_DOCUMENTS - 1);
+    }
+
+    /**
+     * Brings what {@link #find} will read into the processor's cache. Each step is taken for all the keys before the next, so
+     * that their misses overlap.
+     */
+    void prefetch(List<DocumentKey> keys) {
+        long sum = 0;
+        for (DocumentKey key : keys) {
+            int first = firstSlotOf(key.hash());
+            sum += slots[first] + slots[first + WAYS - 1];
         }
-        TableSegment segment = segments.get(((int) (hint >>> DOC_BITS) & MOST_SEGMENTS) - 1);
-        return segment == null ? null : segment.placeAt((int) hint & (SourceFile.MOST_DOCUMENTS - 1), key);
+        TableSegment[] places = new TableSegment[keys.size()];
+        int[] docs = new int[keys.size()];
+        int count = 0;
+        for (DocumentKey key : keys) {
+            long hint = slots[slotOf(key.hash())];
+            TableSegment segment = segmentOf(hint, key);
+            if (segment != null && docOf(hint) < segment.live.length()) {
+                places[count] = segment;
+                docs[count++] = docOf(hint);
+            }
+        }
+        for (int depth = 0; depth < DEPTH; depth++) {
+            for (int i = 0; i < count; i++) {
+                sum += places[i].touch(docs[i], depth);
+            }
+        }
+        touched = sum;
     }
 
     /** @param documents how many are live in all */
@@ -98,13 +141,17 @@ final class KeyHints {
 
     /** The one that has this hash, or else an empty one, or else one to take over. */
     private int slotOf(long hash) {
-        int first = (int) (((hash >>> PLACE_BITS) * slots.length) >>> (Long.SIZE - PLACE_BITS)) & -WAYS;
+        int first = firstSlotOf(hash);
         for (int slot = first; slot < first + WAYS; slot++) {
             if (slots[slot] == 0 || isFor(slots[slot], hash)) {
                 return slot;
             }
         }
         return first + ((int) (hash >>> PLACE_BITS) & (WAYS - 1));
+    }
+
+    private int firstSlotOf(long hash) {
+        return (int) (((hash >>> PLACE_BITS) * slots.length) >>> (Long.SIZE - PLACE_BITS)) & -WAYS;
     }
 
     private static boolean isFor(long hint, long hash) {

@@ -32,6 +32,12 @@ final class PendingDocuments {
         /** True only if it is certain that views show no state of it. */
         boolean unseen;
 
+        /** The segment and the number at which views showed it when it became pending, if that is known. It may have moved. */
+        @Nullable
+        String shownIn;
+
+        int shownAt;
+
         private Pending(DocumentKey key, Row row, byte[] text, long since) {
             this.key = key;
             this.shard = row.shard();

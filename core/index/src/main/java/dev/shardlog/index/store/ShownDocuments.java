@@ -56,10 +56,12 @@ final class ShownDocuments {
 
     @Nullable
     TableSegment withId(String id) {
-        return segments.stream()
-                .filter(segment -> segment.stored.id().equals(id))
-                .findFirst()
-                .orElse(null);
+        for (TableSegment segment : segments) {
+            if (segment.stored.id().equals(id)) {
+                return segment;
+            }
+        }
+        return null;
     }
 
     /** Takes over the caller's reference. None of its documents is live yet. */
@@ -105,6 +107,11 @@ final class ShownDocuments {
         return null;
     }
 
+    /** Makes finding these quicker, if that follows soon. */
+    void prefetch(List<DocumentKey> keys) {
+        hints.prefetch(keys);
+    }
+
     /** Makes the next {@link #find} of a live document quick. */
     void noteKey(DocumentKey key, TableSegment segment, int doc) {
         hints.note(key, segment, doc, liveCount);
@@ -127,7 +134,7 @@ final class ShownDocuments {
         unpublished = true;
         columns.kill(segment.stored.columns(), doc);
         countSetAside(segment, doc, -1);
-        if (segment.changed.get(doc) != null) {
+        if (segment.changed.has(doc)) {
             setRow(segment, doc, null);
         }
     }

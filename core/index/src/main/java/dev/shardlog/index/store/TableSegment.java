@@ -86,6 +86,11 @@ final class TableSegment {
         return found != null && sought != null && found.has(sought);
     }
 
+    /** See {@link KeyHints#prefetch}. */
+    long touch(int doc, int depth) {
+        return changed.touch(doc, depth) + (depth == 0 ? live.getBits()[doc / Long.SIZE] : 0);
+    }
+
     void noteUnsaved(int doc) {
         if (unsaved == null) {
             unsaved = new FixedBitSet(live.length());

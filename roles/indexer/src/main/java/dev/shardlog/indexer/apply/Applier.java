@@ -1,6 +1,8 @@
 package dev.shardlog.indexer.apply;
 
 import dev.shardlog.cluster.ChangeFeed;
+import dev.shardlog.index.sources.DocumentKey;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
@@ -51,6 +53,11 @@ public final class Applier {
 
     /** Decoded records take several times the bytes of their slices, in no budget. One slice is kept whatever its size. */
     private static final int MOST_KEPT_RECORDS = 8192;
+
+    private static final int PREFETCHED_IN_SLICE = 64;
+
+    /** What these read still fits the cache of one core. */
+    private static final int PREFETCHED_IN_ROUND = 512;
 
     /** Records for the shard at {@code slot} of the partition, to apply below {@code stopAt}. */
     public record Work(int slot, LogSource.Slice slice, long stopAt) {}
@@ -176,6 +183,7 @@ public final class Applier {
         readBeforeRound = store.readBytes();
         outcomeBytes = 0;
         round.begin(positions, lastTurns);
+        Map<Integer, List<LogRecord>> small = prefetchSmall(round.works());
         for (Work work = round.next(); work != null && !isOver(); work = round.next()) {
             lastTurns[work.slot()] = ++turns;
             if (work.slice().isGap() && work.slice().next() <= work.stopAt()) {
@@ -185,19 +193,22 @@ public final class Applier {
             }
             RecentOutcomes.Run run = new RecentOutcomes.Run(work.slot(), positions[work.slot()], new ArrayList<>());
             Decoded known = unfinished.remove(work.slot());
-            List<LogRecord> records;
+            List<LogRecord> records = small.get(work.slot());
+            boolean prefetched = records != null;
             try {
-                records = known != null
+                if (records == null) {
+                    records = known != null
                                 && !known.records().isEmpty()
                                 && known.slice().equals(work.slice())
                         ? known.records()
                         : work.slice().records().get();
+                }
             } catch (Failure damaged) {
                 LOG.warn("reading shard {} again: {}", partition.shards().get(work.slot()), damaged.getMessage());
                 unreadable.add(work.slot());
                 continue;
             }
-            failed += apply(effects.of(notes.get(work.slot())), round, work, records, proposes, run.outcomes());
+            failed += apply(effects.of(notes.get(work.slot())), round, work, records, prefetched, proposes, run.outcomes());
             if ((isSpent() || round.hasUsedQuota())
                     && positions[work.slot()] < work.slice().next()) {
                 boolean keeps = keptRecords() == 0 || keptRecords() + records.size() <= MOST_KEPT_RECORDS;
@@ -213,6 +224,43 @@ public final class Applier {
         Standing standing = show(round, 1 + writes / WRITES_PER_SLICE);
         return new Progress(
                 positions.clone(), standing, waiting, effects.proposal(), unreadable, runs, failed, lastFailure);
+    }
+
+    /** Decodes the small slices, by slot, and prefetches their documents together, since each has too few to gain by that. */
+    private Map<Integer, List<LogRecord>> prefetchSmall(List<Work> works) throws IOException {
+        Map<Integer, List<LogRecord>> small = new HashMap<>();
+        List<DocumentKey> keys = new ArrayList<>();
+        long bytes = 0;
+        for (Work work : works) {
+            LogSource.Slice slice = work.slice();
+            if (slice.next() - positions[work.slot()] < PREFETCHED_IN_SLICE
+                    && !unfinished.containsKey(work.slot())
+                    && keys.size() < PREFETCHED_IN_ROUND
+                    && bytes + slice.bytes() < ROUND_BYTES / 4) {
+                try {
+                    List<LogRecord> records = slice.records().get();
+                    small.put(work.slot(), records);
+                    keys.addAll(keysOf(work.slot(), records));
+                    bytes += slice.bytes();
+                } catch (Failure reportedInItsTurn) {
+                    break;
+                }
+            }
+        }
+        store.prefetch(keys);
+        return small;
+    }
+
+    private List<DocumentKey> keysOf(int slot, List<LogRecord> records) throws IOException {
+        List<DocumentKey> keys = new ArrayList<>(records.size());
+        for (LogRecord record : records) {
+            Write write = record.write();
+            String scope = write.op().isForDocument() ? notes.get(slot).scopeOf(write.index()) : null;
+            if (scope != null) {
+                keys.add(DocumentKey.of(scope, write.id()));
+            }
+        }
+        return keys;
     }
 
     /** How many it holds between rounds. */
@@ -281,6 +329,7 @@ public final class Applier {
             Round round,
             Work work,
             List<LogRecord> records,
+            boolean prefetched,
             boolean proposes,
             List<Outcome> outcomes)
             throws IOException {
@@ -297,6 +346,9 @@ public final class Applier {
                 break;
             }
             Invariants.require(record.position() == positions[slot], "a shard is applied without gaps");
+            if (!prefetched && outcomes.size() % PREFETCHED_IN_SLICE == 0) {
+                store.prefetch(keysOf(slot, records.subList(i, Math.min(records.size(), i + PREFETCHED_IN_SLICE))));
+            }
             Outcome outcome =
                     recent == null ? effects.apply(record) : recent.apply(effects, notes.get(slot), shard, record);
             if (outcome == null) {

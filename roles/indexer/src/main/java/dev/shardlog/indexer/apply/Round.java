@@ -64,6 +64,11 @@ public final class Round {
         quota = Math.max(LEAST_QUOTA, backlog / BACKLOG_SHARE);
     }
 
+    /** Those that have not had their turn. */
+    List<Work> works() {
+        return left;
+    }
+
     /** Null if the round is over. */
     @Nullable
     Work next() {

@@ -88,6 +88,10 @@ public final class PartitionBench {
                 new SteadyCopy(dir.resolve("files"), shards, feed.catalog().mappings(), tuning, costs);
         if (saved) {
             feed.load(states);
+            // A copy that has run for a while knows where its keys are.
+            for (int product = 0; product < shards * (ALL_PRODUCTS / ALL_SHARDS); product++) {
+                var _ = copy.store.documents().locate(SteadyFeed.INDEX, feed.catalog().id(product));
+            }
         } else {
             copy.preload(feed);
         }
