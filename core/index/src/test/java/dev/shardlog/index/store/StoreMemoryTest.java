@@ -164,7 +164,7 @@ class StoreMemoryTest {
     void theRowsOfAJoinedPartition() throws Exception {
         Copy whole = copy(
                 "{\"stock\":{\"type\":\"long\"},\"note\":{\"type\":\"keyword\",\"index\":false,\"doc_values\":false}}");
-        fill(whole, DOCUMENTS, doc -> "{\"stock\":0,\"note\":\"" + "x".repeat(500) + "\"}");
+        fill(whole, DOCUMENTS, doc -> "{\"stock\":0,\"note\":\"" + "x".repeat(300) + "\"}");
         whole.settle();
         List<Copy> halves = new ArrayList<>();
         for (int shard : History.SHARDS) {
