@@ -1,7 +1,6 @@
 package dev.shardlog.index.columns;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Some documents of a segment. */

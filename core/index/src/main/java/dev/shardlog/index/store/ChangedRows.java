@@ -54,10 +54,12 @@ final class ChangedRows {
 
         void forEach(int fromDoc, Visitor visitor) throws IOException {
             for (int doc = fromDoc; doc < groups.length << GROUP_SHIFT; doc++) {
+                Row row = get(doc);
+                if (row != null && !visitor.visit(doc, row)) {
+                    return;
+                }
                 if (blockOf(groups, doc).equals(RowBlock.EMPTY)) {
                     doc |= RowBlock.DOCUMENTS - 1;
-                } else if (get(doc) instanceof Row row && !visitor.visit(doc, row)) {
-                    return;
                 }
             }
         }

@@ -1,6 +1,5 @@
 package dev.shardlog.index.store;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.mapping.Mapping;
@@ -17,6 +16,7 @@ import dev.shardlog.index.store.ColumnChanges.Edit;
 import dev.shardlog.index.store.PendingDocuments.Pending;
 import dev.shardlog.index.store.TableSegment.Place;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -202,7 +202,10 @@ final class DocumentTable implements Documents {
         TableSegment known = waiting.shownIn == null ? null : shown.withId(waiting.shownIn);
         if (known != null && known.live.get(waiting.shownAt)) {
             shown.kill(known, waiting.shownAt);
-        } else if (!waiting.unseen && shown.find(waiting.key) instanceof Place place) {
+            return;
+        }
+        Place place = waiting.unseen ? null : shown.find(waiting.key);
+        if (place != null) {
             shown.kill(place.segment(), place.doc());
         }
     }

@@ -1,12 +1,12 @@
 package dev.shardlog.index.store;
 
-import dev.shardlog.index.sources.DocumentKey;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.sources.DocumentKey;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package dev.shardlog.index.store;
 
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.runtime.Bytes;
-import java.util.Arrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +66,9 @@ final class RowBlock {
     /** What only earlier readers keep once a change of this place has replaced it. */
     long outdatedBy(int place) {
         byte[] apart = largeAt(place);
-        return count == 0 ? 0 : OWN_BYTES + records.length + (long) Long.BYTES * large.length + (apart == null ? 0 : apart.length);
+        return count == 0
+                ? 0
+                : OWN_BYTES + records.length + (long) Long.BYTES * large.length + (apart == null ? 0 : apart.length);
     }
 
     int count() {

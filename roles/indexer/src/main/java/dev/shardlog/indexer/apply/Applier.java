@@ -1,8 +1,6 @@
 package dev.shardlog.indexer.apply;
 
 import dev.shardlog.cluster.ChangeFeed;
-import dev.shardlog.index.sources.DocumentKey;
-import dev.shardlog.protocol.Write;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
@@ -14,6 +12,7 @@ import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.documents.writes.RejectionLog;
+import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.store.IndexScan;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.ShardDigest;
@@ -21,6 +20,7 @@ import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.query.messages.ChangeMessages;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.runtime.Done;
@@ -198,17 +198,18 @@ public final class Applier {
             try {
                 if (records == null) {
                     records = known != null
-                                && !known.records().isEmpty()
-                                && known.slice().equals(work.slice())
-                        ? known.records()
-                        : work.slice().records().get();
+                                    && !known.records().isEmpty()
+                                    && known.slice().equals(work.slice())
+                            ? known.records()
+                            : work.slice().records().get();
                 }
             } catch (Failure damaged) {
                 LOG.warn("reading shard {} again: {}", partition.shards().get(work.slot()), damaged.getMessage());
                 unreadable.add(work.slot());
                 continue;
             }
-            failed += apply(effects.of(notes.get(work.slot())), round, work, records, prefetched, proposes, run.outcomes());
+            failed += apply(
+                    effects.of(notes.get(work.slot())), round, work, records, prefetched, proposes, run.outcomes());
             if ((isSpent() || round.hasUsedQuota())
                     && positions[work.slot()] < work.slice().next()) {
                 boolean keeps = keptRecords() == 0 || keptRecords() + records.size() <= MOST_KEPT_RECORDS;

@@ -215,7 +215,10 @@ public final class Replica implements LocalCopy {
             if (moved || installing || !progress.waiting() || !extendingMapping) {
                 applyInTime();
             }
-            if (installing || works.stream().anyMatch(work -> applied[work.slot()] < work.slice().next())) {
+            if (installing
+                    || works.stream()
+                            .anyMatch(
+                                    work -> applied[work.slot()] < work.slice().next())) {
                 applySoon.hurry();
             }
         });

@@ -44,13 +44,21 @@ final class Costs {
     }
 
     synchronized void print(double seconds) {
-        System.out.printf("%-16s %10s %10s %10s %7s %12s %12s%n", "step", "count", "us each", "KB each", "cores", "p99 call ms", "longest ms");
+        System.out.printf(
+                "%-16s %10s %10s %10s %7s %12s %12s%n",
+                "step", "count", "us each", "KB each", "cores", "p99 call ms", "longest ms");
         used.forEach((step, sum) -> {
             long count = Math.max(1, counts.get(step));
             List<Long> sorted = timesNs.get(step).stream().sorted().toList();
             System.out.printf(
                     "%-16s %10d %10.1f %10.1f %7.2f %12.1f %12.1f%n",
-                    step, count, sum.ns() / 1e3 / count, sum.bytes() / 1e3 / count, sum.ns() / 1e9 / seconds, sorted.get(sorted.size() * 99 / 100) / 1e6, sorted.getLast() / 1e6);
+                    step,
+                    count,
+                    sum.ns() / 1e3 / count,
+                    sum.bytes() / 1e3 / count,
+                    sum.ns() / 1e9 / seconds,
+                    sorted.get(sorted.size() * 99 / 100) / 1e6,
+                    sorted.getLast() / 1e6);
         });
     }
 }

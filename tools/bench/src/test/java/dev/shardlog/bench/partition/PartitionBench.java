@@ -90,7 +90,9 @@ public final class PartitionBench {
             feed.load(states);
             // A copy that has run for a while knows where its keys are.
             for (int product = 0; product < shards * (ALL_PRODUCTS / ALL_SHARDS); product++) {
-                var _ = copy.store.documents().locate(SteadyFeed.INDEX, feed.catalog().id(product));
+                var _ = copy.store
+                        .documents()
+                        .locate(SteadyFeed.INDEX, feed.catalog().id(product));
             }
         } else {
             copy.preload(feed);
