@@ -4,6 +4,7 @@ import copy
 import json
 
 import faults
+import feed_corruptions
 import log_scenarios
 import scenarios
 import shop_corruptions
@@ -419,6 +420,7 @@ EXPECTED = {
     removed_node_has_a_shard: "no order costs a copy",
     green_with_a_dead_node: "health is true",
     **shop_corruptions.EXPECTED,
+    **feed_corruptions.EXPECTED,
 }
 
 

@@ -35,6 +35,12 @@ def load(path):
         return [json.loads(line) for line in lines]
 
 
+def body_of(reply):
+    if reply.getheader("Content-Type") == "application/x-ndjson":
+        return {"lines": [json.loads(line) for line in reply.read().splitlines()]}
+    return json.loads(reply.read() or "{}")
+
+
 class Api:
     """Makes single attempts. It never resends by itself."""
 
@@ -64,7 +70,7 @@ class Api:
                 },
             )
             reply = connection.getresponse()
-            result["body"], result["status"] = json.loads(reply.read() or "{}"), reply.status
+            result["body"], result["status"] = body_of(reply), reply.status
             result["lag_millis"] = reply.getheader("Shardlog-Lag-Millis")
             connections[node.name] = process, connection
         except (OSError, http.client.HTTPException) as error:

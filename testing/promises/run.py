@@ -23,6 +23,7 @@ from pathlib import Path
 
 import corruptions
 import job_scenarios
+import feed_scenarios
 import log_scenarios
 import recorder
 import reproductions
@@ -50,6 +51,7 @@ SCENARIOS = {
         tier_scenarios.layouts,
         tier_scenarios.followers,
         tier_scenarios.backlogs,
+        feed_scenarios.feeds,
         log_scenarios.windows,
         log_scenarios.cut_writers,
         job_scenarios.restores,

@@ -89,6 +89,9 @@ class Workload(Clients):
         thread.start()
         return thread
 
+    def add_writers(self, jobs):
+        self.writers += [self._spawn(job, self.stopping) for job in jobs]
+
     def stop_writing(self):
         self.stopping.set()
         deadline = now() + 20

@@ -4,7 +4,7 @@ The log that consumers read is the witness. It must hold each write once and agr
 OpenSearch's rules must then explain every answer, get and search, which shows that they are linearizable.
 """
 
-from judge import documents, operations, searches, timing
+from judge import documents, feeds, operations, searches, timing
 from judge.witness import Witness
 
 CHECKS = (
@@ -13,6 +13,9 @@ CHECKS = (
     documents.check_rejections,
     documents.check_deleted_index,
     documents.check_alias,
+    feeds.check_takeovers,
+    feeds.check_changes,
+    feeds.check_exports,
     searches.check_searches,
     searches.check_layouts,
     searches.check_calm,
