@@ -251,6 +251,7 @@ class HttpApiTest {
                 .containsExactlyInAnyOrder(
                         "POST /_log/switch?dry_run as of null",
                         "POST /_log/_rejections as of null",
+                        "POST /x/_export as of null",
                         "POST /x/_refresh as of null",
                         "POST /x/_search as of null",
                         "POST /x/_count as of null");

@@ -89,8 +89,9 @@ class NamedProducersTest {
         assertThat(scene.readLog()).hasSize(40);
     }
 
-    @Test
-    void anEntryThatWasOnItsWayIsRefusedOnceItsHolderIsFenced() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEntryThatWasOnItsWayIsRefusedOnceItsHolderIsFenced(boolean successorWrites) {
         ProducerEpoch first = take();
         append(first, 1, scene.writes("stock", 40));
         world.wires()
@@ -99,10 +100,13 @@ class NamedProducersTest {
         CompletableFuture<List<Ack>> late = send(first, 2, scene.writes("stock", 40));
         world.runFor(Duration.ofMillis(50));
 
-        assertThat(progress(take())).isEqualTo(new ProducerProgress(1, null));
+        ProducerEpoch second = take();
+        assertThat(progress(second)).isEqualTo(new ProducerProgress(1, null));
+        world.wires().setExtraDelay(message -> Duration.ZERO);
+        int reused = successorWrites ? append(second, 2, scene.writes("stock", 40)).size() : 0;
 
         assertThatThrownBy(() -> world.await(late)).hasMessageContaining("fenced");
-        assertThat(scene.readLog()).hasSize(40);
+        assertThat(scene.readLog()).hasSize(40 + reused);
     }
 
     @Test
