@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,11 +52,11 @@ final class HostedPartitions {
     private boolean passing;
     private Map<String, Long> figures = Map.of();
 
-    HostedPartitions(IndexerContext around, Replays replays) {
+    HostedPartitions(IndexerContext around, Consumer<Set<Integer>> tidyScratch) {
         this.around = around;
         this.loop = around.loop();
         loop.every(PASS_PERIOD, this::pass);
-        loop.every(TIDY_PERIOD, () -> tidy(replays));
+        loop.every(TIDY_PERIOD, () -> tidy(tidyScratch));
         measureRoom();
     }
 
@@ -193,11 +194,11 @@ final class HostedPartitions {
     }
 
     /** Deletes the folders of partitions that were taken from this node while it was down. */
-    private void tidy(Replays replays) {
+    private void tidy(Consumer<Set<Integer>> tidyScratch) {
         loop.detach(onChores(around.folders()::list)
                 .thenCompose(folders -> around.metadata().sync().thenAccept(state -> {
                     follow(around.metadata().state());
-                    replays.tidy(folders);
+                    tidyScratch.accept(folders);
                     // Metadata that has never given out an id, such as an empty store's, says nothing about it.
                     folders.stream()
                             .filter(id -> id < layout.unusedId() && !hosted.containsKey(id))

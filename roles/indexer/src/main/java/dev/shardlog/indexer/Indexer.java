@@ -121,7 +121,11 @@ public final class Indexer {
                 rejected);
         this.presence = presence;
         Replays replays = new Replays(around);
-        this.hosted = new HostedPartitions(around, replays);
+        ChangeReplays pastChanges = new ChangeReplays(around);
+        this.hosted = new HostedPartitions(around, folderIds -> {
+            replays.tidy(folderIds);
+            pastChanges.tidy(folderIds);
+        });
         this.searches = new Searches(
                 around,
                 new SearchWorkers(loop, tuning.searchWorkers(), () -> behind),
@@ -201,7 +205,6 @@ public final class Indexer {
                 open -> exports.open(
                         open, hosted.byId(open.target().partition()).replica()));
         network.serve(ExportMessages.Read.class, exports::read);
-        ChangeReplays pastChanges = new ChangeReplays(around);
         network.serve(
                 ChangeMessages.Read.class,
                 read -> read.replay()

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -30,7 +31,6 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a few {@link ChangeReplay}s, for the readers of changes that are behind what replicas keep in memory. It lives on the loop. */
 public final class ChangeReplays {
-    private static final Logger LOG = LoggerFactory.getLogger(ChangeReplays.class);
     private static final int MOST = 4;
 
     /** Skipping fewer positions than this costs less than fetching a base. */
@@ -57,8 +57,12 @@ public final class ChangeReplays {
         this.around = around;
         this.loop = around.loop();
         this.worker = loop.worker("changes");
-        // An earlier process may have left files.
-        loop.detach(worker.run(() -> delete(folders().boxed().toList())));
+    }
+
+    /** Deletes what an earlier process has left among the node's folders, or what could not be deleted before. */
+    public void tidy(Set<Integer> found) {
+        folders().filter(folder -> found.contains(folder) && !running.containsKey(folder))
+                .forEach(folder -> loop.detach(worker.run(() -> ScratchCopy.deleteFiles(around, folder))));
     }
 
     private static IntStream folders() {
@@ -171,20 +175,7 @@ public final class ChangeReplays {
         }
         running.remove(folder.getFirst());
         replay.close();
-        loop.detach(worker.run(() -> delete(folder)));
+        loop.detach(worker.run(() -> ScratchCopy.deleteFiles(around, folder.getFirst())));
         return true;
-    }
-
-    private Done delete(List<Integer> ids) {
-        try {
-            for (int id : around.folders().list()) {
-                if (ids.contains(id)) {
-                    around.folders().delete(id);
-                }
-            }
-        } catch (IOException | UncheckedIOException trouble) {
-            LOG.warn("cannot delete the files of a replay: {}", trouble.toString());
-        }
-        return Done.DONE;
     }
 }

@@ -22,7 +22,6 @@ public final class Replays {
     /** No partition gets this id, so nothing else uses its folder. */
     static final int FOLDER = 999_999_999;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Replays.class);
     private static final Duration LONGEST_POLL = Duration.ofSeconds(2);
     private static final Duration PATROL = Duration.ofSeconds(5);
 
@@ -78,14 +77,14 @@ public final class Replays {
     private void patrol() {
         if (running != null && (loop.hasElapsed(askedNs, running.isOver() ? PATROL : IDLE) || !isHeld(running))) {
             end();
-            loop.detach(worker.run(this::deleteFiles));
+            loop.detach(worker.run(() -> ScratchCopy.deleteFiles(around, FOLDER)));
         }
     }
 
     /** Deletes what an earlier process has left among the node's folders, or what could not be deleted before. */
     public void tidy(Set<Integer> folders) {
         if (running == null && folders.contains(FOLDER)) {
-            loop.detach(worker.run(this::deleteFiles));
+            loop.detach(worker.run(() -> ScratchCopy.deleteFiles(around, FOLDER)));
         }
     }
 
@@ -93,14 +92,5 @@ public final class Replays {
     private boolean isHeld(Replay replay) {
         return !loop.hasElapsed(askedNs, PATROL)
                 || around.metadata().state().versionOf(Bases.holdKey(replay.task.job())) > 0;
-    }
-
-    private Done deleteFiles() {
-        try {
-            around.folders().delete(FOLDER);
-        } catch (IOException | UncheckedIOException trouble) {
-            LOG.warn("cannot delete the files of a replay: {}", trouble.toString());
-        }
-        return Done.DONE;
     }
 }

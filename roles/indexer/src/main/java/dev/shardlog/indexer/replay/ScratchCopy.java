@@ -28,6 +28,7 @@ import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,9 +39,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A base, or nothing, in a scratch store that the log is replayed into. It lives on the loop, and only its worker touches the store. */
 final class ScratchCopy {
+    private static final Logger LOG = LoggerFactory.getLogger(ScratchCopy.class);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
     /** The share of the indexer's buffers that it takes. */
@@ -68,6 +72,16 @@ final class ScratchCopy {
     /** Without a base, these shards start empty. It fails with {@code GONE} if the base is of no use. */
     CompletableFuture<Done> open(@Nullable Base base, List<Integer> shards) {
         return persist(around.metadata()::sync).thenCompose(state -> open(state, base, shards));
+    }
+
+    /** For its worker, once no copy uses the folder. */
+    static Done deleteFiles(IndexerContext around, int folderId) {
+        try {
+            around.folders().delete(folderId);
+        } catch (IOException | UncheckedIOException trouble) {
+            LOG.warn("cannot delete the files of a replay: {}", trouble.toString());
+        }
+        return Done.DONE;
     }
 
     ScratchStore store() {

@@ -32,6 +32,7 @@ public final class PartitionBench {
             Map.entry("searches", "0"),
             Map.entry("mix", "text:5,filter:3,sorted:2,facets:2"),
             Map.entry("gets", "0"),
+            Map.entry("changes", "false"),
             Map.entry("threads", "3"),
             Map.entry("warm_s", "10"),
             Map.entry("timed_s", "20"),
@@ -85,7 +86,7 @@ public final class PartitionBench {
                 List.of(options.get("set")),
                 saved ? 2 : 1);
         SteadyCopy copy =
-                new SteadyCopy(dir.resolve("files"), shards, feed.catalog().mappings(), tuning, costs);
+                new SteadyCopy(dir.resolve("files"), shards, feed.catalog().mappings(), tuning, Boolean.parseBoolean(options.get("changes")), costs);
         if (saved) {
             feed.load(states);
             // A copy that has run for a while knows where its keys are.

@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
+import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
@@ -69,7 +70,7 @@ final class SteadyCopy {
     private long refreshedNs;
     private long savedNs;
 
-    SteadyCopy(Path path, int shards, String mappingsJson, IndexerTuning tuning, Costs costs) throws IOException {
+    SteadyCopy(Path path, int shards, String mappingsJson, IndexerTuning tuning, boolean changes, Costs costs) throws IOException {
         Mappings mappings = new Mappings();
         Settings settings = new Settings("bench", shards, 1, 60_000, new TreeMap<>(Map.of("indexer-1", Role.INDEXER)));
         ClusterState created = ClusterState.UNCREATED.apply(
@@ -87,7 +88,7 @@ final class SteadyCopy {
 
         this.costs = costs;
         this.refreshNs = tuning.refreshPeriod().toNanos();
-        this.state = mapped;
+        this.state = mapped.apply(new SettingsCommand.Configure(null, null, null, null, changes));
         this.mapping = mappings.find(mapped, SteadyFeed.INDEX);
         this.store = IndexStore.open(
                 folder,
@@ -101,6 +102,7 @@ final class SteadyCopy {
                         100_000,
                         StoreOptions.MOST_DOCUMENTS));
         this.applier = new Applier(new Partition(0, all, List.of("indexer-1")), store, mappings);
+        applier.limitChanges(tuning.bufferBytes() / 2);
         this.next = store.positions().clone();
         this.standing = applier.apply(state, List.of(), false).standing();
     }
