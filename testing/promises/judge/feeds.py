@@ -18,7 +18,9 @@ def check_takeovers(run):
         run.counts["takeovers of names"] += 1
         run.counts["pending requests"] += told["pending"] is not None
         earlier = {
-            sequence: writes for (feed, sequence, t), writes in requests.items() if feed == told["feed"] and t < told["t0"]
+            sequence: writes
+            for (feed, sequence, t), writes in requests.items()
+            if feed == told["feed"] and t < told["t0"]
         }
         logged = [0] + [sequence for sequence, writes in earlier.items() if any(sent.place for sent in writes)]
         whole = [0] + [sequence for sequence, writes in earlier.items() if all(sent.place for sent in writes)]
@@ -38,7 +40,9 @@ def check_changes(run):
     for page in run.events["changes"]:
         run.require(page["status"] in (200, *TRANSIENT), "changes are exact", lambda: f"{page}")
         found = {c["position"]: [c["index"], c["id"], c["doc"] and [c["version"], c["doc"]]] for c in page["changes"]}
-        expected = {at: done[page["shard"]][at] for at in range(page["start"], page["next"]) if at in done[page["shard"]]}
+        expected = {
+            at: done[page["shard"]][at] for at in range(page["start"], page["next"]) if at in done[page["shard"]]
+        }
         run.counts["changes"] += len(found)
         run.require(
             list(found.items()) == list(expected.items()) and len(found) == len(page["changes"]),

@@ -140,7 +140,8 @@ public final class ShardLog {
      * An entry that is not released proves no conflict: a later owner may have logged this one in its place.
      */
     private Verdict conflict(Entry entry, @Nullable Verdict refusal) {
-        if (entry.window() == 0 && (refusal == Verdict.STALE || refusal == Verdict.OVERLOADED || refusal == Verdict.FENCED)) {
+        if (entry.window() == 0
+                && (refusal == Verdict.STALE || refusal == Verdict.OVERLOADED || refusal == Verdict.FENCED)) {
             return refusal;
         }
         return entry.window() == 0 && producers.hasPendingRival(entry, tail(), clock.now())

@@ -6,7 +6,6 @@ import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Subscription;
-import dev.shardlog.indexer.replay.Replays;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Condition;

@@ -103,7 +103,8 @@ class NamedProducersTest {
         ProducerEpoch second = take();
         assertThat(progress(second)).isEqualTo(new ProducerProgress(1, null));
         world.wires().setExtraDelay(message -> Duration.ZERO);
-        int reused = successorWrites ? append(second, 2, scene.writes("stock", 40)).size() : 0;
+        int reused =
+                successorWrites ? append(second, 2, scene.writes("stock", 40)).size() : 0;
 
         assertThatThrownBy(() -> world.await(late)).hasMessageContaining("fenced");
         assertThat(scene.readLog()).hasSize(40 + reused);

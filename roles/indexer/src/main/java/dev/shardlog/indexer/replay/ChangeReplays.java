@@ -7,12 +7,9 @@ import dev.shardlog.cluster.Partition;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.log.Chain;
 import dev.shardlog.query.messages.ChangeMessages;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -26,8 +23,6 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs a few {@link ChangeReplay}s, for the readers of changes that are behind what replicas keep in memory. It lives on the loop. */
 public final class ChangeReplays {
@@ -61,7 +56,8 @@ public final class ChangeReplays {
 
     /** Deletes what an earlier process has left among the node's folders, or what could not be deleted before. */
     public void tidy(Set<Integer> found) {
-        folders().filter(folder -> found.contains(folder) && !running.containsKey(folder))
+        folders()
+                .filter(folder -> found.contains(folder) && !running.containsKey(folder))
                 .forEach(folder -> loop.detach(worker.run(() -> ScratchCopy.deleteFiles(around, folder))));
     }
 

@@ -4,18 +4,13 @@ import dev.shardlog.cluster.Bases;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.query.messages.ReplayMessages;
 import dev.shardlog.query.messages.ReplayMessages.Page;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs one {@link Replay} at a time, and ends it when its reader has gone. It lives on the loop. */
 public final class Replays {

@@ -85,8 +85,13 @@ public final class PartitionBench {
                 shards * (ALL_PRODUCTS / ALL_SHARDS),
                 List.of(options.get("set")),
                 saved ? 2 : 1);
-        SteadyCopy copy =
-                new SteadyCopy(dir.resolve("files"), shards, feed.catalog().mappings(), tuning, Boolean.parseBoolean(options.get("changes")), costs);
+        SteadyCopy copy = new SteadyCopy(
+                dir.resolve("files"),
+                shards,
+                feed.catalog().mappings(),
+                tuning,
+                Boolean.parseBoolean(options.get("changes")),
+                costs);
         if (saved) {
             feed.load(states);
             // A copy that has run for a while knows where its keys are.

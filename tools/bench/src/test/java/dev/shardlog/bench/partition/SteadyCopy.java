@@ -70,7 +70,8 @@ final class SteadyCopy {
     private long refreshedNs;
     private long savedNs;
 
-    SteadyCopy(Path path, int shards, String mappingsJson, IndexerTuning tuning, boolean changes, Costs costs) throws IOException {
+    SteadyCopy(Path path, int shards, String mappingsJson, IndexerTuning tuning, boolean changes, Costs costs)
+            throws IOException {
         Mappings mappings = new Mappings();
         Settings settings = new Settings("bench", shards, 1, 60_000, new TreeMap<>(Map.of("indexer-1", Role.INDEXER)));
         ClusterState created = ClusterState.UNCREATED.apply(
