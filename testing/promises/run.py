@@ -22,8 +22,8 @@ from collections import Counter
 from pathlib import Path
 
 import corruptions
-import job_scenarios
 import feed_scenarios
+import job_scenarios
 import log_scenarios
 import recorder
 import reproductions
