@@ -95,6 +95,11 @@ In one run, on cores that tests shared and with 15% fewer writes, at most 188 MB
 **Fix.** In an overdrawn pool, a merge waits for the jobs that are running, and a refresh for a merge that takes much heap. `JobTurnsTest` checks the turns.
 One job can still overdraw the pool by its own size, which in the first test is a merge of 3.4 MB: it holds 17.7.
 
+## A writer's pool, and HTTP
+
+By reading, a writer's limits added up to 135% of its heap, and its gateway had no pool. It now has the same pool as an indexer. Tables, the cache and unsaved writes are counted and keep their own limits, since refusing them
+refuses writes; requests give way. Bodies and answers of over 64 KiB now obey the pool too, past a quarter of their limit. Tests: `HttpMemoryTest`, `WriterMemoryTest.aWritersTablesTakeOfThePoolThatItsGatewayHas`. No real process was driven to that limit.
+
 ## Open
 
 The limits overlap by design, and add up to one and a half heaps. Making them fit would cut fields and changes to a third each, and ordinary indexes use little of either at once. Two testers, both models, judged the pool's tests
@@ -108,7 +113,7 @@ less strict than that sum, so it stays, as `IndexerMemoryTest.anIndexersLimitsAd
 
 And, by reading:
 
-- HTTP bodies, connections and one bulk are counted and do not wait for the pool. With fields at their limit and a wide merge at the same moment, they can be too much.
+- Small HTTP bodies, connections and one bulk are counted and do not wait for the pool. With fields at their limit and a wide merge at the same moment, they can be too much.
 - Mappings are on every node's heap, up to 160 MB at the limit of 400,000 fields. Those that come when the fields' room is already full are not made up for.
 - A relief takes its turn, but its segment is not refused. The upgrade from 0.2.0 indexes all its fields, whatever the heap.
 - The pool goes by estimates. It does not count a merge's copy of one column, terms' indexes or snapshots in transit.

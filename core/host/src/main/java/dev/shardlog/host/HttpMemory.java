@@ -38,6 +38,11 @@ final class HttpMemory {
         }
     }
 
+    /** While the process's pool is full, it still takes one part in this many of its limit, and small requests. */
+    private static final int PART_KEPT = 4;
+
+    private static final int SMALL_BYTES = 64 << 10;
+
     private final Loop loop;
     private final long limitBytes;
     private final HeapPool.Share inPool;
@@ -71,6 +76,9 @@ final class HttpMemory {
     }
 
     private boolean fits(long bytes) {
-        return bytes == 0 || heldBytes == 0 || heldBytes + bytes <= limitBytes;
+        long all = heldBytes + bytes;
+        return bytes == 0
+                || heldBytes == 0
+                || (all <= limitBytes && (all <= limitBytes / PART_KEPT || bytes <= SMALL_BYTES || inPool.hasRoomFor(bytes)));
     }
 }

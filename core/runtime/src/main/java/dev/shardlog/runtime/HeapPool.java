@@ -12,6 +12,9 @@ public final class HeapPool {
     /** Caches hear of a change of one part in this many. */
     private static final int STEPS = 64;
 
+    /** What a node with no data holds. It counts only in a small heap. */
+    private static final long IDLE_BYTES = 32 << 20;
+
     private final long capacityBytes;
     private final AtomicLong freeBytes;
     private volatile long lentBytes;
@@ -20,6 +23,15 @@ public final class HeapPool {
     public HeapPool(long capacityBytes) {
         this.capacityBytes = capacityBytes;
         this.freeBytes = new AtomicLong(capacityBytes);
+    }
+
+    /** With an idle node, it fits the old generation of the serial collector, which is two thirds of the heap. */
+    public static long capacityIn(long heapBytes) {
+        return heapBytes / 3 * 2 - idleBytesIn(heapBytes);
+    }
+
+    public static long idleBytesIn(long heapBytes) {
+        return Math.min(heapBytes / 10, IDLE_BYTES);
     }
 
     /** For users whose own limits are enough. */

@@ -160,6 +160,10 @@ final class TableBudget {
                 && (isGateways || producerBytes < limits.producerParts() * partBytes);
     }
 
+    long usedBytes() {
+        return usedBytes;
+    }
+
     /** Adds its figures, and returns its problems. */
     List<String> report(Map<String, Long> figures) {
         figures.put("producer_table_bytes", usedBytes);

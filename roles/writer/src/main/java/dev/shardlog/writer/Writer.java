@@ -2,6 +2,7 @@ package dev.shardlog.writer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
@@ -71,6 +72,7 @@ public final class Writer {
     private final Trigger flush;
     private final Trigger steer;
     private final List<ShardLog> staged = new ArrayList<>();
+    private HeapPool.Share inPool = HeapPool.unlimited().share(0);
     private long releasedWrites;
 
     public Writer(
@@ -196,6 +198,12 @@ public final class Writer {
         steering.steer(shards.all());
     }
 
+    /** Counts its tables, its cache and what is not durable yet. Those have limits of their own, so the gateway's requests give way. */
+    public Writer countedIn(HeapPool pool) {
+        inPool = pool.share(tuning.cacheBytes());
+        return this;
+    }
+
     private void tick() {
         intake.expire();
         tables.recount(metadata.state());
@@ -217,7 +225,9 @@ public final class Writer {
         }
         figures.put("shards", (long) shards.all().size());
         figures.put("released_writes", releasedWrites);
-        figures.put("unreleased_bytes", intake.heldBytes());
+        long unreleasedBytes = intake.heldBytes();
+        inPool.hold(tuning.cacheBytes() + tables.usedBytes() + unreleasedBytes);
+        figures.put("unreleased_bytes", unreleasedBytes);
         figures.put("overloaded_entries", intake.refusals());
         figures.put("idempotency_keys", intake.keys());
         figures.put("fallbacks", fallback.fallbacks());

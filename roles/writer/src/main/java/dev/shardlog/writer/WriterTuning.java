@@ -36,7 +36,7 @@ public record WriterTuning(
             LogTuning.DEFAULT,
             Duration.ofNanos(500_000),
             96 << 20,
-            64 << 20,
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8),
             Runtime.getRuntime().maxMemory() / 4 / KEY_HEAP_BYTES,
             tableBytes(Runtime.getRuntime().maxMemory()),
             512 << 20,

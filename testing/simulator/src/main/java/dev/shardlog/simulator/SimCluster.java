@@ -2,6 +2,7 @@ package dev.shardlog.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
@@ -80,6 +81,7 @@ public final class SimCluster {
     private final Map<String, Seen> seenVersions = new HashMap<>();
     private final Map<String, ClusterState> lastStates = new HashMap<>();
     private final Map<String, Duration> skews = new HashMap<>();
+    private final Map<String, HeapPool> heaps = new HashMap<>();
     private final Map<String, Gateway> gateways = new HashMap<>();
     private final Map<String, MetadataMember> metadataMembers = new HashMap<>();
     private final boolean servesHttp;
@@ -241,6 +243,7 @@ public final class SimCluster {
         DebtWitness witness = new DebtWitness(node, metadata, name);
         metadata.onChange(() -> witness.synced(ArchiveState.debt(metadata.state())));
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
+        heaps.put(name, parts.heap);
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members));
             case COORDINATOR -> parts.startCoordinator();
@@ -423,6 +426,11 @@ public final class SimCluster {
     /** The HTTP API of a writer's or an indexer's latest process. */
     public Gateway gateway(String name) {
         return requireNonNull(gateways.get(name));
+    }
+
+    /** What a writer and its gateway share. */
+    public HeapPool heap(String name) {
+        return requireNonNull(heaps.get(name));
     }
 
     public SimNode node(String name) {

@@ -68,6 +68,9 @@ final class SimRoles {
     private final Function<String, Backend> backends;
     private final Presence presence;
 
+    /** It has no limit, so that no run depends on the heap of the simulator. */
+    final HeapPool heap = HeapPool.unlimited();
+
     SimRoles(SimCluster.Running process, Presence presence) {
         this.node = process.node();
         this.network = node.network();
@@ -103,7 +106,7 @@ final class SimRoles {
                 tableBytes,
                 32 << 10,
                 Duration.ofSeconds(3));
-        var _ = new Writer(node, network, metadata, presence, backends, tuning);
+        var _ = new Writer(node, network, metadata, presence, backends, tuning).countedIn(heap);
     }
 
     void startBroker(String backend) {
@@ -168,7 +171,7 @@ final class SimRoles {
     Gateway startGateway(Consumer<ClusterState> watcher) {
         MetadataClient own = new MetadataClient(node, network, metadata);
         own.onChange(() -> watcher.accept(own.state()));
-        return Gateway.connect(node, network, own, backends, node.name(), TOKEN, HeapPool.unlimited());
+        return Gateway.connect(node, network, own, backends, node.name(), TOKEN, heap);
     }
 
     private LogReader reader(Duration pace) {

@@ -46,6 +46,14 @@ class WriterMemoryTest {
     }
 
     @Test
+    void aWritersTablesTakeOfThePoolThatItsGatewayHas() {
+        long tableBytes = condition("writer-1").figures().get("producer_table_bytes");
+
+        assertThat(tableBytes).isGreaterThan(BUDGET_BYTES / 4);
+        assertThat(Long.MAX_VALUE - scene.cluster.heap("writer-1").freeBytes()).isGreaterThanOrEqualTo(tableBytes);
+    }
+
+    @Test
     void aWriterRefusesNewProducersAndKeepsRoomForAnothersShards() {
         assertThat(condition("writer-1").problems()).singleElement().asString().contains("refuses new producers");
         Scene.Call known = jobs.keySet().iterator().next();

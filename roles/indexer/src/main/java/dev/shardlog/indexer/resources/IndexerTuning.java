@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.resources;
 
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.query.model.SearchMemory;
 import java.time.Duration;
 import java.util.Map;
@@ -28,9 +29,6 @@ public record IndexerTuning(
         long poolBytes) {
     private static final long USUAL_WRITE_BYTES = 1024;
 
-    /** What an indexer with no documents holds. It counts only in a small heap. */
-    private static final long IDLE_BYTES = 32 << 20;
-
     /** For an indexer that holds little. */
     public IndexerTuning(Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchWorkers, int packBytes) {
         this(
@@ -57,7 +55,6 @@ public record IndexerTuning(
 
     /** @param aimBytes the size that the collector tries to keep the heap under */
     public static IndexerTuning forMachine(long heapBytes, long aimBytes, int cores) {
-        long idleBytes = Math.min(heapBytes / 10, IDLE_BYTES);
         return new IndexerTuning(
                 Duration.ofMillis(250),
                 Math.min(heapBytes / 12, 256 << 20),
@@ -65,9 +62,9 @@ public record IndexerTuning(
                 Math.clamp(cores / 2, 2, 16),
                 8 << 20,
                 SearchMemory.shareOf(heapBytes),
-                heapBytes * 7 / 10 - idleBytes,
+                heapBytes * 7 / 10 - HeapPool.idleBytesIn(heapBytes),
                 heapBytes * 3 / 10,
-                heapBytes / 3 * 2 - idleBytes);
+                HeapPool.capacityIn(heapBytes));
     }
 
     /** Whether replaying from some positions to these tails takes longer than copying what the writes have changed. */

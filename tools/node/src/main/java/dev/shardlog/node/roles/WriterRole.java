@@ -13,8 +13,9 @@ final class WriterRole {
     private WriterRole() {}
 
     static void start(Node node, Host host) {
+        HeapPool heap = new HeapPool(HeapPool.capacityIn(Runtime.getRuntime().maxMemory()));
         try (WarmUp warmUp = new WarmUp(Role.WRITER)) {
-            GatewayPart.start(node, warmUp, HeapPool.unlimited());
+            GatewayPart.start(node, warmUp, heap);
         }
         host.build(() -> new Writer(
                 host.loop(),
@@ -22,6 +23,6 @@ final class WriterRole {
                 host.metadata(),
                 host.presence(),
                 new Backends(host),
-                WriterTuning.DEFAULT));
+                WriterTuning.DEFAULT).countedIn(heap));
     }
 }
