@@ -21,6 +21,7 @@ import traceback
 from collections import Counter
 from pathlib import Path
 
+import backlog_cases
 import corruptions
 import feed_scenarios
 import job_scenarios
@@ -57,6 +58,7 @@ SCENARIOS = {
         job_scenarios.restores,
         corruptions.sample,
         *reproductions.ALL,
+        *backlog_cases.ALL,
     )
 }
 RUNS = Path(os.environ.get("PROMISES_DIR", Path(tempfile.gettempdir()) / "shardlog-promises")).resolve()
