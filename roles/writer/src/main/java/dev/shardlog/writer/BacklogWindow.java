@@ -33,6 +33,9 @@ final class BacklogWindow {
     private double busyNs;
     private double elapsedNs;
 
+    /** The usual number of writes that are not durable yet. They are no backlog, and on objects they would fill the window. */
+    private double unreleased;
+
     /**
      * @param tolerated the lag past which the stage is overdue
      * @param target the backlog that the window allows, as the time that the stage needs for it
@@ -63,7 +66,8 @@ final class BacklogWindow {
         reached = position;
         updatedNs = nowNs;
 
-        long window = capacityIn(target);
+        unreleased = unreleased * kept + (double) (next - tail) * (1 - kept);
+        long window = capacityIn(target) + (long) unreleased;
         // While a larger backlog drains, feeds get half of the progress, so that none stands still for that long.
         limit = Math.max(position + window, Math.min(limit + progress / 2, next + window));
     }

@@ -17,9 +17,9 @@ final class ShardPace {
     /** Gets and changes of numbers wait for the applying. */
     private static final Duration APPLY_TOLERATED = Duration.ofMillis(1500);
 
-    private static final Duration APPLY_TARGET = Duration.ofMillis(500);
+    private static final Duration APPLY_TARGET = Duration.ofMillis(150);
     private static final Duration SEARCH_TOLERATED = Duration.ofSeconds(3);
-    private static final Duration SEARCH_TARGET = Duration.ofSeconds(2);
+    private static final Duration SEARCH_TARGET = Duration.ofSeconds(1);
     private static final long CALM_NS = Duration.ofSeconds(5).toNanos();
 
     /** A backlog that would take this long need not grow old to count. The log can be 30 times as fast as its replicas. */
