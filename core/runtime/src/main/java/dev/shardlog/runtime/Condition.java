@@ -13,7 +13,6 @@ import java.util.stream.Stream;
  * @param problems what is wrong although the node may be serving, such as a slow disk. Each keeps health from green
  * @param unwritable the shards of a writer that have an open segment, and yet acknowledge nothing
  * @param copies the partitions of an indexer
- * @param missed the servers and writers that are up, and do not answer this writer
  */
 public record Condition(
         String waitingFor,
@@ -21,7 +20,7 @@ public record Condition(
         List<String> problems,
         List<Integer> unwritable,
         List<Copy> copies,
-        List<String> missed) {
+        Reach reach) {
     /**
      * An indexer's copy of one partition.
      *
@@ -66,12 +65,6 @@ public record Condition(
     /** Present while the producers and idempotency keys that a writer remembers leave no memory for more shards. */
     public static final String TABLES_FULL = "producer_tables_full";
 
-    /** Present while a writer's appends fail on every backend that shards may use, or on one that a takeover would need. */
-    public static final String CANNOT_APPEND = "cannot_append";
-
-    /** Precedes the name of each backend that a writer does not trust, while it waits for nothing else. */
-    public static final String DISTRUSTS = "distrusts:";
-
     /** Present while a node has failed for a while to read its bucket, or has refused it. */
     public static final String BUCKET_UNREADABLE = "bucket_unreadable";
 
@@ -105,7 +98,7 @@ public record Condition(
             List<String> problems,
             List<Integer> unwritable,
             List<Copy> copies) {
-        this(waitingFor, figures, problems, unwritable, copies, List.of());
+        this(waitingFor, figures, problems, unwritable, copies, Reach.NONE);
     }
 
     /** The same, with more figures and problems. */
@@ -121,7 +114,7 @@ public record Condition(
                 Stream.concat(problems.stream(), moreProblems.stream()).toList(),
                 unwritable,
                 copies,
-                missed);
+                reach);
     }
 
     public boolean ready() {

@@ -90,7 +90,7 @@ final class Fitness {
                     && !writer.undialable()
                     && !writer.secluded()
                     && writer.trusted()
-                    && !writer.condition().figures().containsKey(Condition.CANNOT_APPEND)
+                    && !writer.condition().reach().cannotAppend()
                     && missed.isEmpty();
             List<String> problems = new ArrayList<>();
             missed.forEach(
@@ -222,7 +222,7 @@ final class Fitness {
                 feed.state().members(Role.WRITER).stream().filter(Member::up).toList();
         TakeoverOutlook outlook = outlook();
         Map<String, Long> misses = up.stream()
-                .map(writer -> outlook.conditions().apply(writer.name()).missed())
+                .map(writer -> outlook.conditions().apply(writer.name()).reach().missed())
                 .filter(missed -> missed.stream()
                         .map(feed.state().members()::get)
                         .allMatch(node -> node == null || node.role() == Role.WRITER))
@@ -252,7 +252,7 @@ final class Fitness {
         if (writer.undialable() || writer.secluded()) {
             return "it cannot be called";
         }
-        missed = missed.isEmpty() ? writer.condition().missed() : missed;
+        missed = missed.isEmpty() ? writer.condition().reach().missed() : missed;
         return missed.isEmpty() ? "its writes are not confirmed" : "it does not reach " + String.join(" or ", missed);
     }
 

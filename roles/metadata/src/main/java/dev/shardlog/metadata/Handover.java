@@ -2,11 +2,11 @@ package dev.shardlog.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.runtime.Reach.Contact;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.MemberCommand.Assign.Move;
 import dev.shardlog.cluster.Shard;
-import dev.shardlog.cluster.status.Contact;
 import dev.shardlog.cluster.status.TakeoverOutlook;
 import dev.shardlog.log.Segment;
 import dev.shardlog.metadata.AppendTries.Outcome;
@@ -52,7 +52,7 @@ final class Handover {
     record Writer(
             String name, Condition condition, boolean undialable, boolean secluded, boolean alert, boolean trusted) {
         Contact contact(String backend) {
-            return Contact.of(condition, backend);
+            return condition.reach().contactWith(backend);
         }
     }
 
@@ -93,7 +93,7 @@ final class Handover {
                     || writer.secluded()
                     || state.isLeaving(writer.name())
                     || !outlook.hasMemory(writer.name())
-                    || !writer.condition().missed().isEmpty()
+                    || !writer.condition().reach().missed().isEmpty()
                     || !missedBy(writer).isEmpty()
                     || stuckOwners.contains(writer.name())
                     || !writer.condition().unwritable().isEmpty()) {
@@ -188,9 +188,7 @@ final class Handover {
 
     /** One needed backend is enough: a stuck owner has tried one that nobody else uses, and the heir suspects none of them. */
     private boolean canAppend(Writer writer, String backend, Set<String> needed) {
-        List<String> distrusted = state.backends().keySet().stream()
-                .filter(name -> writer.condition().figures().containsKey(Condition.DISTRUSTS + name))
-                .toList();
+        List<String> distrusted = writer.condition().reach().distrusted();
         return writer.trusted()
                 && (writer.condition().ready()
                         || (!distrusted.isEmpty() && distrusted.stream().noneMatch(needed::contains)))

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.runtime.Reach;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
-import dev.shardlog.cluster.status.Contact;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.testkit.SimNode;
@@ -175,14 +175,13 @@ final class MembershipTest {
     @Test
     void aWriterWhoseCertificateHasEndedLosesItsShards() {
         warmUp();
-        Map<String, Long> figures = new TreeMap<>();
-        new Contact(Duration.ZERO, Duration.ofSeconds(10)).report("brokers", figures);
-        writers.forEach(writer -> writer.report(new Condition("", Map.copyOf(figures))));
+        Reach reach = new Reach(Map.of("brokers", new Reach.Contact(0, 10_000)), List.of(), List.of(), false);
+        Condition sound = new Condition("", Map.of(), List.of(), List.of(), List.of(), reach);
+        writers.forEach(writer -> writer.report(sound));
         rig.runMillis(1000);
         int owner = ownerOfShardZero();
 
-        figures.put(Condition.CERTIFICATE_ENDED, 1L);
-        writers.get(owner).report(new Condition("", figures));
+        writers.get(owner).report(sound.with(Map.of(Condition.CERTIFICATE_ENDED, 1L), List.of()));
         rig.runMillis(500);
         assertThat(listed(owner).up()).isTrue();
         assertThat(observer.state().shards()).noneMatch(shard -> shard.owner().equals("w" + owner));

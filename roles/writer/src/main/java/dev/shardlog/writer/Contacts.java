@@ -1,9 +1,11 @@
 package dev.shardlog.writer;
 
+import java.util.concurrent.TimeUnit;
+import dev.shardlog.runtime.Reach.Contact;
+import dev.shardlog.runtime.Reach;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.cluster.status.Contact;
 import dev.shardlog.cluster.status.LinkProbe;
 import dev.shardlog.log.Destination;
 import dev.shardlog.runtime.Done;
@@ -45,9 +47,7 @@ final class Contacts {
         }
 
         Contact contact() {
-            return new Contact(
-                    Duration.ofNanos(loop.awakeNs() - heardNs),
-                    everHeard ? Duration.ofNanos(heardNs - sinceNs).plusMillis(1) : Duration.ZERO);
+            return new Contact(TimeUnit.NANOSECONDS.toMillis(loop.awakeNs() - heardNs), everHeard ? TimeUnit.NANOSECONDS.toMillis(heardNs - sinceNs) + 1 : 0);
         }
     }
 
@@ -99,7 +99,7 @@ final class Contacts {
     }
 
     /** The writers and servers that are up, and do not answer. */
-    List<String> missed() {
+    private List<String> missed() {
         Stream<String> writers = doubtedNs.entrySet().stream()
                 .filter(doubt ->
                         loop.hasBeenAwake(doubt.getValue(), loop.timings().seclusion()))
@@ -129,8 +129,10 @@ final class Contacts {
                 || (sinceNs != null && loop.hasBeenAwake(sinceNs, loop.timings().linkSilence()));
     }
 
-    void report(Map<String, Long> figures) {
-        links.forEach((backend, link) -> link.contact().report(backend, figures));
+    Reach report(List<String> distrusted, boolean cannotAppend) {
+        Map<String, Contact> contacts = new TreeMap<>();
+        links.forEach((backend, link) -> contacts.put(backend, link.contact()));
+        return new Reach(contacts, missed(), distrusted, cannotAppend);
     }
 
     private Link linkTo(String backend) {

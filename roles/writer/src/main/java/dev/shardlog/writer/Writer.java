@@ -214,6 +214,7 @@ public final class Writer {
                 .toList();
         Map<String, Long> figures = new TreeMap<>(meters.figures());
         String waitingFor = "";
+        List<String> distrusted = List.of();
         if (!hasJoined(metadata.state())) {
             waitingFor = "the metadata store";
         } else if (!stuck.isEmpty()) {
@@ -221,7 +222,7 @@ public final class Writer {
         } else if (!fallback.suspects().isEmpty()) {
             waitingFor = "backend " + String.join(" and ", fallback.suspects()) + " to answer for a while"
                     + (fallback.isAllowed() ? "; shards fall back meanwhile" : "; no other may be fallen back to");
-            fallback.suspects().forEach(backend -> figures.put(Condition.DISTRUSTS + backend, 1L));
+            distrusted = List.copyOf(fallback.suspects());
         }
         figures.put("shards", (long) shards.all().size());
         figures.put("released_writes", releasedWrites);
@@ -231,10 +232,6 @@ public final class Writer {
         figures.put("overloaded_entries", intake.refusals());
         figures.put("idempotency_keys", intake.keys());
         figures.put("fallbacks", fallback.fallbacks());
-        if (fallback.cannotAppend()) {
-            figures.put(Condition.CANNOT_APPEND, 1L);
-        }
-        contacts.report(figures);
         pacer.report(figures);
         List<Integer> silent = silentShards();
         List<String> problems = new ArrayList<>(tables.report(figures));
@@ -242,7 +239,7 @@ public final class Writer {
             problems.add("no backend confirms the writes of shards "
                     + ShardSet.format(silent.stream().sorted().toList()));
         }
-        presence.report(new Condition(waitingFor, figures, problems, silent, List.of(), contacts.missed()));
+        presence.report(new Condition(waitingFor, figures, problems, silent, List.of(), contacts.report(distrusted, fallback.cannotAppend())));
     }
 
     private List<Integer> silentShards() {

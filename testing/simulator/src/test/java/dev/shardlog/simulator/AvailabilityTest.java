@@ -278,7 +278,7 @@ final class AvailabilityTest {
         scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
         scene.runMillis(5000);
 
-        assertThat(scene.cluster.condition(scene.owner(0)).figures()).doesNotContainKey(Condition.CANNOT_APPEND);
+        assertThat(scene.cluster.condition(scene.owner(0)).reach().cannotAppend()).isFalse();
     }
 
     @Test

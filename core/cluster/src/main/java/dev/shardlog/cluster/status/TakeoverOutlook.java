@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 public record TakeoverOutlook(
         ClusterState state, Function<String, Condition> conditions, Predicate<Member> readsBucket) {
     public boolean isGood(Shard shard, String heir) {
-        List<String> missed = conditions.apply(heir).missed();
+        List<String> missed = conditions.apply(heir).reach().missed();
         return hasMemory(heir) && shard.chain().unended().stream().allMatch(segment -> canSeal(segment, missed));
     }
 
@@ -32,7 +32,7 @@ public record TakeoverOutlook(
 
     /** How many of the servers that a takeover would ask are up, and do not answer this writer. */
     public long holdersMissed(Shard shard, String writer) {
-        return conditions.apply(writer).missed().stream()
+        return conditions.apply(writer).reach().missed().stream()
                 .filter(server -> shard.chain().unended().stream()
                         .anyMatch(segment -> segment.placement().names(server)))
                 .count();
