@@ -30,6 +30,8 @@ final class FeedPacer {
     private final OwnedShards shards;
     private final FeedDetector feeds = new FeedDetector();
     private final Set<String> asking = new HashSet<>();
+    private Loop.Timer nextPoll;
+    private boolean pollsSoon;
     private long limitedShards;
     private long refusals;
 
@@ -38,7 +40,7 @@ final class FeedPacer {
         this.network = network;
         this.metadata = metadata;
         this.shards = shards;
-        loop.schedule(PERIOD, this::poll);
+        this.nextPoll = loop.schedule(PERIOD, this::poll);
     }
 
     /** Call it with each append, before {@link #admits}. */
@@ -49,8 +51,14 @@ final class FeedPacer {
     }
 
     boolean admits(OwnedShard shard, Entry entry) {
-        ShardLog log = limitedShards == 0 ? null : shard.writableLog();
-        boolean admitted = log == null
+        ShardLog log = shard.writableLog();
+        if (log != null && !pollsSoon && shard.pace.isSurprisedBy(log.tail())) {
+            // In one period the log can take what the replicas need seconds for.
+            pollsSoon = true;
+            nextPoll.cancel();
+            nextPoll = loop.schedule(Duration.ZERO, this::poll);
+        }
+        boolean admitted = log == null || limitedShards == 0
                 || shard.pace.admits(log.next())
                 || !log.isNew(entry)
                 || (!feeds.isFromFeed(entry) && shard.pace.takeFromReserve(entry.count()));
@@ -88,7 +96,8 @@ final class FeedPacer {
                 ask(indexer, tails);
             }
         });
-        loop.schedule(soon ? SHORT_PERIOD : PERIOD, this::poll);
+        pollsSoon = soon;
+        nextPoll = loop.schedule(soon ? SHORT_PERIOD : PERIOD, this::poll);
     }
 
     private void ask(Member indexer, Map<Integer, Long> tails) {

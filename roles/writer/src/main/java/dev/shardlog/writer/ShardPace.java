@@ -26,7 +26,7 @@ final class ShardPace {
     private static final Duration FLOOD = Duration.ofSeconds(3);
 
     private static final long LEAST_FLOOD_WRITES = 200;
-    private static final long FLOOD_PROOF_NS = Duration.ofMillis(250).toNanos();
+    private static final long FLOOD_PROOF_NS = Duration.ofMillis(100).toNanos();
 
     /** A copy that is silent, starved or stuck for this long has a fault, which slower feeds would not mend. */
     private static final long SILENT_NS = Duration.ofMillis(1200).toNanos();
@@ -51,6 +51,7 @@ final class ShardPace {
     private boolean hasGuide;
     private boolean hasTextBacklog;
     private boolean lostCopy;
+    private long mostTail = Long.MAX_VALUE;
     private boolean swamped;
     private long swampedNs;
     private boolean limited;
@@ -104,8 +105,8 @@ final class ShardPace {
         windows.applied().update(applier.applied(), applier.busy(), tail, next, nowNs);
         windows.searchable().update(searchable, true, tail, next, nowNs);
         boolean wasSwamped = swamped;
-        swamped = tail - applier.applied()
-                > Math.max(LEAST_FLOOD_WRITES, windows.applied().capacityIn(FLOOD));
+        mostTail = applier.applied() + Math.max(LEAST_FLOOD_WRITES, windows.applied().capacityIn(FLOOD));
+        swamped = tail > mostTail;
         swampedNs = wasSwamped ? swampedNs : nowNs;
         boolean flooded = swamped && applier.busy() && nowNs - swampedNs >= FLOOD_PROOF_NS;
         if (flooded
@@ -121,6 +122,11 @@ final class ShardPace {
         double perSecond = Math.max(
                 LEAST_RESERVE_PER_SECOND, RESERVE_SHARE * windows.searchable().writesPerSecond());
         reserve = Math.min(perSecond, reserve + perSecond * (double) (nowNs - updatedNs) / 1e9);
+    }
+
+    /** Whether a flood may have begun since the last update. */
+    boolean isSurprisedBy(long tail) {
+        return tail > mostTail && !swamped && hasGuide;
     }
 
     /** Whether the replicas should be asked again very soon. After an idle time, every report is outdated. */

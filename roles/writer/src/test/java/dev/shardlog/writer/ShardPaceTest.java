@@ -132,8 +132,16 @@ class ShardPaceTest {
     }
 
     @Test
-    void aFeedThatIsThirtyTimesTooFastIsLimitedWithinHalfASecond() {
-        assertThat(feed(30 * SPEED, 1)).isLessThan(15L * SPEED);
+    void aFeedThatIsThirtyTimesTooFastIsLimitedWithinAThirdOfASecond() {
+        assertThat(feed(30 * SPEED, 1)).isLessThan(10L * SPEED);
+    }
+
+    @Test
+    void onlyABacklogOfSecondsIsAReasonToAskEarly() {
+        feed(SPEED, 10);
+
+        assertThat(pace.isSurprisedBy(tail + SPEED)).isFalse();
+        assertThat(pace.isSurprisedBy(tail + 15L * SPEED)).isTrue();
     }
 
     @Test
