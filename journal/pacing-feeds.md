@@ -2,7 +2,7 @@
 
 **The problem** is [hang-43](bugs/hang-43.md): the log takes writes many times faster than indexers do, and every get and document write waits behind the backlog.
 
-**The choice** is a window for each shard, at its writer: the backlog may be what the replicas do in 0.5 s of applying, or 2 s of indexing. Past it the writer refuses, and the sender resends.
+**The choice** is a window for each shard, at its writer: the backlog may be what the replicas do in 0.15 s of applying, or 1 s of indexing. Past it the writer refuses, and the sender resends.
 
 | Option | Verdict |
 |---|---|
@@ -14,7 +14,7 @@
 ## Wrong guesses
 
 - **That age is enough to start the limit.** In the simulator, a feed at about 25 times its replicas' 200 writes a second had logged 9,900 writes, or 45 s of work, before the oldest was 1.5 s old and a poll had shown it.
-  A backlog of 3 s of work now starts the limit after 0.25 s.
+  A backlog of 3 s of work now starts the limit after 0.1 s, and a writer that finds one asks at once.
 - **That a window in seconds finds the best rate.** It settles where the stage's latency equals the window. On a machine with six runnable threads for each core, a segment took about a second however small it was,
   and three feeds sank from 3,700 to 500 writes a second. So indexing limits nothing while under 4 MiB of text waits.
 
@@ -28,5 +28,16 @@ One run, on 16 cores that other work kept at a load of about 80, so its times ar
 | Gets and single updates | None failed. After the first 5 s the slowest took 0.33 and 0.37 s |
 | `lag_millis` | Mostly 2 to 4.5 s, and once 9.5 s. 35 of 352 searches with `max_staleness=6s` got 503 |
 | After the feeds | The lag was gone within 6 s, and the limit within 11 s |
+
+`feed-flood.json` has twelve feeds in a closed loop for 45 s. These are one run each, with the cluster and the generator on 8 cores, which the flood fills. Query p99 was 8 to 30 ms before it.
+
+| Windows of applying and indexing; proof of a flood | Feeds' writes a second | Text, worst second | A price's p99 in a second after the first ten, ms | Query p99 in those, ms | Failed queries |
+|---|---|---|---|---|---|
+| 0.5 s and 2 s; 0.25 s | 14,200 | 6.5 s | 180 to 1,600 | 90 to 430 | None |
+| 0.15 s and 1 s; 0.25 s | 12,600 | 9.3 s | 130 to 980 | 65 to 350 | 1%, in the first 10 s |
+| The same; 0.1 s, and asked at once (kept) | 13,000 | 5.6 s | About 60 to 770 | About 60 to 160 | None |
+
+So the shorter windows cost about a tenth of the feeds' rate, and the scenario still fails three checks: a price within 100 ms, queries within twice their usual p99, and text within 5 s in the flood's first two seconds.
+All is normal within 2 s of its end. Inverting and merging take every core that there is, and even a write's acknowledgement then has a p99 of 40 to 90 ms. A limit on the feeds' rate that leaves cores idle was not built.
 
 The share of the best rate that feeds get has not been measured on real processes. Against model replicas, in `ShardPaceTest`, it is over 95%.

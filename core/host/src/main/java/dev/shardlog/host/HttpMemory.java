@@ -79,6 +79,7 @@ final class HttpMemory {
         long all = heldBytes + bytes;
         return bytes == 0
                 || heldBytes == 0
-                || (all <= limitBytes && (all <= limitBytes / PART_KEPT || bytes <= SMALL_BYTES || inPool.hasRoomFor(bytes)));
+                || (all <= limitBytes
+                        && (all <= limitBytes / PART_KEPT || bytes <= SMALL_BYTES || inPool.hasRoomFor(bytes)));
     }
 }

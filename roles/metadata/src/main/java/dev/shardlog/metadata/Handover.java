@@ -2,7 +2,6 @@ package dev.shardlog.metadata;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shardlog.runtime.Reach.Contact;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.MemberCommand.Assign.Move;
@@ -11,6 +10,7 @@ import dev.shardlog.cluster.status.TakeoverOutlook;
 import dev.shardlog.log.Segment;
 import dev.shardlog.metadata.AppendTries.Outcome;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Reach.Contact;
 import dev.shardlog.runtime.Timings;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,8 +1,5 @@
 package dev.shardlog.writer;
 
-import java.util.concurrent.TimeUnit;
-import dev.shardlog.runtime.Reach.Contact;
-import dev.shardlog.runtime.Reach;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
@@ -11,6 +8,8 @@ import dev.shardlog.log.Destination;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Reach;
+import dev.shardlog.runtime.Reach.Contact;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -47,7 +47,9 @@ final class Contacts {
         }
 
         Contact contact() {
-            return new Contact(TimeUnit.NANOSECONDS.toMillis(loop.awakeNs() - heardNs), everHeard ? TimeUnit.NANOSECONDS.toMillis(heardNs - sinceNs) + 1 : 0);
+            return new Contact(
+                    TimeUnit.NANOSECONDS.toMillis(loop.awakeNs() - heardNs),
+                    everHeard ? TimeUnit.NANOSECONDS.toMillis(heardNs - sinceNs) + 1 : 0);
         }
     }
 

@@ -58,7 +58,8 @@ final class FeedPacer {
             nextPoll.cancel();
             nextPoll = loop.schedule(Duration.ZERO, this::poll);
         }
-        boolean admitted = log == null || limitedShards == 0
+        boolean admitted = log == null
+                || limitedShards == 0
                 || shard.pace.admits(log.next())
                 || !log.isNew(entry)
                 || (!feeds.isFromFeed(entry) && shard.pace.takeFromReserve(entry.count()));

@@ -105,7 +105,8 @@ final class ShardPace {
         windows.applied().update(applier.applied(), applier.busy(), tail, next, nowNs);
         windows.searchable().update(searchable, true, tail, next, nowNs);
         boolean wasSwamped = swamped;
-        mostTail = applier.applied() + Math.max(LEAST_FLOOD_WRITES, windows.applied().capacityIn(FLOOD));
+        mostTail = applier.applied()
+                + Math.max(LEAST_FLOOD_WRITES, windows.applied().capacityIn(FLOOD));
         swamped = tail > mostTail;
         swampedNs = wasSwamped ? swampedNs : nowNs;
         boolean flooded = swamped && applier.busy() && nowNs - swampedNs >= FLOOD_PROOF_NS;

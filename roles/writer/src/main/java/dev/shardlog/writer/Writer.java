@@ -2,7 +2,6 @@ package dev.shardlog.writer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
@@ -24,6 +23,7 @@ import dev.shardlog.reader.ClaimTails;
 import dev.shardlog.reader.ConfirmTails;
 import dev.shardlog.reader.Fetch;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
@@ -239,7 +239,13 @@ public final class Writer {
             problems.add("no backend confirms the writes of shards "
                     + ShardSet.format(silent.stream().sorted().toList()));
         }
-        presence.report(new Condition(waitingFor, figures, problems, silent, List.of(), contacts.report(distrusted, fallback.cannotAppend())));
+        presence.report(new Condition(
+                waitingFor,
+                figures,
+                problems,
+                silent,
+                List.of(),
+                contacts.report(distrusted, fallback.cannotAppend())));
     }
 
     private List<Integer> silentShards() {

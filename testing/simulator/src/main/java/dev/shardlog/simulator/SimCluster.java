@@ -2,7 +2,6 @@ package dev.shardlog.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
@@ -25,6 +24,7 @@ import dev.shardlog.metadata.MetadataMember;
 import dev.shardlog.recovery.NodeReport;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;

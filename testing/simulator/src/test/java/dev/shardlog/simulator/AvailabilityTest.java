@@ -11,7 +11,6 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Detour;
-import dev.shardlog.runtime.Condition;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimBucket;
@@ -278,7 +277,8 @@ final class AvailabilityTest {
         scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
         scene.runMillis(5000);
 
-        assertThat(scene.cluster.condition(scene.owner(0)).reach().cannotAppend()).isFalse();
+        assertThat(scene.cluster.condition(scene.owner(0)).reach().cannotAppend())
+                .isFalse();
     }
 
     @Test

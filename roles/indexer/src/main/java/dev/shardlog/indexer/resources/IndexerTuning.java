@@ -1,7 +1,7 @@
 package dev.shardlog.indexer.resources;
 
-import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.runtime.HeapPool;
 import java.time.Duration;
 import java.util.Map;
 

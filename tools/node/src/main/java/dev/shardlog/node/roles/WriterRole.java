@@ -18,11 +18,12 @@ final class WriterRole {
             GatewayPart.start(node, warmUp, heap);
         }
         host.build(() -> new Writer(
-                host.loop(),
-                host.network(),
-                host.metadata(),
-                host.presence(),
-                new Backends(host),
-                WriterTuning.DEFAULT).countedIn(heap));
+                        host.loop(),
+                        host.network(),
+                        host.metadata(),
+                        host.presence(),
+                        new Backends(host),
+                        WriterTuning.DEFAULT)
+                .countedIn(heap));
     }
 }
