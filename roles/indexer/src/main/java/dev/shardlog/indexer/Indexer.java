@@ -74,6 +74,7 @@ public final class Indexer {
 
     private boolean warm = true;
     private boolean behind;
+    private volatile boolean searched;
 
     public Indexer(
             Loop loop,
@@ -227,6 +228,11 @@ public final class Indexer {
         return this;
     }
 
+    /** Whether it has been chosen for a search. Any thread may call. */
+    public boolean hasBeenSearched() {
+        return searched;
+    }
+
     private void tick() {
         ClusterState state = around.metadata().state();
         if (!state.isCreated()) {
@@ -278,6 +284,7 @@ public final class Indexer {
 
     private CompletableFuture<List<Replica>> searchable(
             List<IndexerMessages.Target> targets, boolean evenIfLagging, long mostStaleMillis) {
+        searched |= warm && !evenIfLagging;
         if (!warm && !evenIfLagging) {
             throw Failure.retryable(around.name() + " is " + WARMING);
         }

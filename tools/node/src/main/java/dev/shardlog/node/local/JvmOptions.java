@@ -3,6 +3,7 @@ package dev.shardlog.node.local;
 import com.sun.management.OperatingSystemMXBean;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.warmup.WarmUp;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,8 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_MIB_PER_WEIGHT = 1024;
     private static final long USUAL_MIB_PER_WEIGHT = 320;
+    private static final long USUAL_INDEXER_MIB_PER_WEIGHT = 640;
+    private static final long LEAST_YOUNG_MIB = 96;
 
     static JvmOptions ofThisMachine() {
         OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -40,67 +43,67 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
         if (cache != null) {
             options.addAll(List.of("-XX:SharedArchiveFile=" + cache, "-Xlog:cds*=off"));
         }
-        boolean small = cores <= FEW_CORES || weight(role) == 1;
+        boolean small = cores <= FEW_CORES || role == Role.COORDINATOR;
         long mostMib = heapMib(role, cluster, MAX_MIB_PER_WEIGHT);
-        long usualMib = heapMib(role, cluster, USUAL_MIB_PER_WEIGHT);
+        long usualMib =
+                heapMib(role, cluster, role == Role.INDEXER ? USUAL_INDEXER_MIB_PER_WEIGHT : USUAL_MIB_PER_WEIGHT);
         // The sizes here fit the heap that is worked out here. With a smaller one, the JVM refuses some of them.
         boolean sized = !small && chosen.stream().noneMatch(option -> option.startsWith("-Xmx"));
         boolean reserves = cluster.reserveMemory() && sized;
         // G1 would touch what it adds to a heap with every thread stopped. What an indexer needs depends on its data.
         options.add("-Xmx" + (reserves && role != Role.INDEXER ? usualMib : mostMib) + "m");
         if (reserves) {
-            options.addAll(List.of("-Xms" + usualMib + "m", "-XX:+AlwaysPreTouch"));
-            if (System.getProperty("os.name").equals("Linux")) {
-                options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
-            }
+            options.addAll(List.of("-Xms" + usualMib + "m", "-XX:+AlwaysPreTouch", "-D" + WarmUp.GOES_ON + "=true"));
+            // The heap then grows when it is full, and not merely to collect less often.
+            options.add("-XX:GCTimeRatio=1");
+        }
+        if (reserves && System.getProperty("os.name").equals("Linux")) {
+            options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
         }
         if (role == Role.OBJECT_LOG) {
             // Its caches fill the old generation quickly, and G1 looks for garbage again only after this many pauses.
             options.add("-XX:G1MixedGCCountTarget=2");
         }
-        if (small) {
-            options.add("-XX:TieredStopAtLevel=1");
-        } else if (role != Role.INDEXER) {
-            // An indexer keeps all its compilers: its first queries wait while they work through Lucene.
-            options.add("-XX:CICompilerCount=3");
-        }
-        if (role == Role.INDEXER && !small && CORES_PER_INDEXER * cluster.indexers() > cores) {
-            // Each compiles the same code, and together they would take a third of the machine for a minute.
-            options.addAll(List.of(
-                    "-XX:CICompilerCount=3",
-                    "-XX:InlineSmallCode=800",
-                    "-XX:FreqInlineSize=120",
-                    "-XX:MaxInlineLevel=9"));
-        }
+        options.addAll(small ? List.of("-XX:TieredStopAtLevel=1") : compilers(role, cluster));
         if (chosen.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(small ? List.of("-XX:+UseSerialGC", "-Xms64m") : collector(role));
-            options.addAll(
-                    sized
-                            ? collectorSizes(role, usualMib, Math.max(reserves ? usualMib : 0, mostMib * 2 / 3))
-                            : List.of());
+            options.addAll(sized ? collectorSizes(role, usualMib) : List.of());
         }
         options.addAll(chosen);
         return options;
     }
 
-    /** An indexer keeps each changed document for about a second, and a collector that pauses would copy them all. */
-    private static List<String> collector(Role role) {
-        return role == Role.INDEXER
-                ? List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2")
-                : List.of(
-                        "-XX:+UseG1GC",
-                        "-XX:MaxGCPauseMillis=10",
-                        "-XX:ParallelGCThreads=4",
-                        // Below half a region, a message of a megabyte or so is an ordinary allocation.
-                        "-XX:G1HeapRegionSize=4m",
-                        "-XX:MaxTenuringThreshold=1");
+    /**
+     * Every process of a role compiles the same code, and they all begin together, at the start and at a switch. So they inline
+     * less, and keep the branches that they have not seen taken. Tight loops get slower, which only an indexer has.
+     */
+    private List<String> compilers(Role role, ClusterOptions cluster) {
+        boolean roomy = role == Role.INDEXER && CORES_PER_INDEXER * cluster.indexers() <= cores;
+        return List.of(
+                "-XX:CICompilerCount=" + (roomy ? 6 : 3),
+                "-XX:InlineSmallCode=" + (roomy ? 1000 : 800),
+                "-XX:FreqInlineSize=" + (roomy ? 150 : 100),
+                "-XX:MaxInlineLevel=" + (roomy ? 9 : 7),
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0");
     }
 
-    /** @param aimMib what ZGC tries to stay under; near it, collections follow each other without a break */
-    private static List<String> collectorSizes(Role role, long usualMib, long aimMib) {
-        return role == Role.INDEXER
-                ? List.of("-XX:SoftMaxHeapSize=" + aimMib + "m")
-                : List.of("-XX:MaxNewSize=" + usualMib / 2 + "m", "-XX:NewSize=" + usualMib / 4 + "m");
+    /** ZGC has no pauses, but no huge pages either, which makes an indexer's work a third dearer. See journal/jvm-defaults.md. */
+    private List<String> collector(Role role) {
+        return List.of(
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=10",
+                "-XX:ParallelGCThreads=" + (role == Role.INDEXER ? Math.clamp(cores / 4, 4, 8) : 4),
+                // Below half a region, a message of a megabyte or so is an ordinary allocation.
+                "-XX:G1HeapRegionSize=4m",
+                "-XX:MaxTenuringThreshold=1");
+    }
+
+    /** Where a steady share of what is allocated lives on, only a small young generation keeps pauses short. */
+    private static List<String> collectorSizes(Role role, long usualMib) {
+        boolean keepsMuch = role == Role.INDEXER || role == Role.OBJECT_LOG;
+        long leastMib = Math.min(usualMib / 4, keepsMuch ? LEAST_YOUNG_MIB : Long.MAX_VALUE);
+        return List.of("-XX:MaxNewSize=" + usualMib / 2 + "m", "-XX:NewSize=" + leastMib + "m");
     }
 
     /** The heaps together may take half of the machine, and leave the rest to buffers and the page cache. */

@@ -92,10 +92,10 @@ final class IndexerRole {
                         IndexFolders.under(node.folder()),
                         IndexerTuning.forMachine(jvm.maxMemory(), softMaxHeapBytes(), jvm.availableProcessors()))
                 .holdBackUntil(warm));
-        try (WarmUp warmUp = new WarmUp(Role.INDEXER)) {
-            GatewayPart.start(node, warmUp, indexer.heap());
-            warmUp.compileCode();
-            host.loop().execute(() -> warm.complete(Done.DONE));
-        }
+        WarmUp warmUp = new WarmUp(Role.INDEXER);
+        GatewayPart.start(node, warmUp, indexer.heap());
+        warmUp.compileCode();
+        host.loop().execute(() -> warm.complete(Done.DONE));
+        warmUp.finish(indexer::hasBeenSearched);
     }
 }

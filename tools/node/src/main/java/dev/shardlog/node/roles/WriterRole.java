@@ -14,9 +14,8 @@ final class WriterRole {
 
     static void start(Node node, Host host) {
         HeapPool heap = new HeapPool(HeapPool.capacityIn(Runtime.getRuntime().maxMemory()));
-        try (WarmUp warmUp = new WarmUp(Role.WRITER)) {
-            GatewayPart.start(node, warmUp, heap);
-        }
+        WarmUp warmUp = new WarmUp(Role.WRITER);
+        GatewayPart.start(node, warmUp, heap);
         host.build(() -> new Writer(
                         host.loop(),
                         host.network(),
@@ -25,5 +24,7 @@ final class WriterRole {
                         new Backends(host),
                         WriterTuning.DEFAULT)
                 .countedIn(heap));
+        // With stand-ins for the indexers, all its rounds take a few seconds of one core.
+        warmUp.finish(() -> false);
     }
 }

@@ -6,6 +6,7 @@ import dev.shardlog.host.HttpServer.Call;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -23,6 +24,10 @@ final class Script {
     private static final int DELIVERY = 4000;
     private static final int QUERIES_PER_ROUND = 8;
 
+    private static final int BRANDS = 5000;
+    private static final String FACETS = ",'aggs':{'b':{'terms':{'field':'brand'}},'c':{'terms':{'field':'category'}},"
+            + "'p':{'histogram':{'field':'price','interval':10}}}";
+
     private final Loop loop;
     private final List<Supplier<Call>> rarer = List.of(
             () -> call("POST /shop/_bulk", several("", n -> bulkItem())),
@@ -32,8 +37,7 @@ final class Script {
             // A search skips once it has counted enough, and this catalog is too small for the usual limit.
             () -> search((draw(2) == 0 ? match() : filter()) + ",'track_total_hits':false"),
             () -> search(match() + ",'aggs':{'c':{'terms':{'field':'category'}},'p':{'stats':{'field':'price'}}}"),
-            () -> search(match() + ",'aggs':{'c':{'terms':{'field':'category'}},"
-                    + "'p':{'histogram':{'field':'price','interval':10}}}"),
+            () -> page(match() + FACETS),
             () -> search(filter() + ",'sort':[{'price':'asc'}]"),
             () -> search("'query':{'match_phrase':{'about':'" + words(2) + "'}}"),
             () -> search("'query':{'match':{'title':{'query':'" + words(1) + "','fuzziness':1}}}"),
@@ -52,6 +56,8 @@ final class Script {
                 call(
                         "PUT /shop",
                         "{'mappings':{'properties':{'title':{'type':'text'},'about':{'type':'text'},"
+                                + "'brand':{'type':'keyword'},'state':{'type':'keyword'},'changed':{'type':'date'},"
+                                + "'remark':{'type':'keyword','index':false,'doc_values':false},"
                                 + "'category':{'type':'keyword'},'price':{'type':'double'},'stock':{'type':'long'}}}}"),
                 append(),
                 call("PUT /shop/_doc/1", product()),
@@ -77,8 +83,11 @@ final class Script {
         }
         for (int i = 0; i < QUERIES_PER_ROUND; i++) {
             calls.add(call("GET /shop/_doc/" + id(), ""));
-            calls.add(search(match()));
-            calls.add(search(filter()));
+            calls.add(page(match()));
+            calls.add(page(filter() + (i % 2 == 0 ? "" : ",'sort':[{'price':'asc'}]")));
+        }
+        for (int i = 0; i < QUERIES_PER_ROUND / 2; i++) {
+            calls.add(page(match() + FACETS));
         }
         return calls;
     }
@@ -106,7 +115,8 @@ final class Script {
         String write = switch (draw(8)) {
             case 0 -> "'op':'delete'";
             case 1 -> "'op':'add','doc':{'stock':-1}";
-            case 2, 3 -> "'op':'set','doc':{" + numbers() + "}";
+            case 2 -> "'op':'set','doc':{" + numbers() + "}";
+            case 3, 4, 5 -> "'op':'set','doc':{" + offer() + ",'remark':'" + words(2) + "'}";
             default -> "'op':'upsert','doc':" + product();
         };
         return "{'id':'" + id + "'," + write + "}";
@@ -120,7 +130,12 @@ final class Script {
 
     private String product() {
         return "{'title':'" + words(4 + draw(8)) + "','about':'" + words(draw(20)) + "','category':'c"
-                + skewed(CATEGORIES) + "'," + numbers() + "}";
+                + skewed(CATEGORIES) + "','brand':'b" + skewed(BRANDS) + "','stock':" + draw(100) + "," + offer() + "}";
+    }
+
+    private String offer() {
+        return "'price':" + draw(50_000) / 100.0 + ",'state':'s" + draw(4) + "','changed':'"
+                + Instant.ofEpochSecond(draw(Integer.MAX_VALUE)) + "'";
     }
 
     private String numbers() {
@@ -128,7 +143,7 @@ final class Script {
     }
 
     private String match() {
-        return "'query':{'match':{'title':'" + words(1 + draw(3)) + "'}}";
+        return "'query':{'match':{'title':'" + words(1 + draw(5)) + "'}}";
     }
 
     private String filter() {
@@ -136,6 +151,10 @@ final class Script {
         return "'query':{'bool':{'filter':[{'term':{'category':'c" + draw(CATEGORIES)
                 + "'}},{'range':{'price':{'gte':" + least + ",'lt':" + (least + 1 + draw(200))
                 + "}}},{'range':{'stock':{'gt':0}}}]}}";
+    }
+
+    private Call page(String members) {
+        return search(draw(4) == 0 ? members : members + ",'size':24,'track_total_hits':true");
     }
 
     private static Call search(String members) {

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,21 @@ public final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration LIMIT = Duration.ofMinutes(1);
     private static final Duration COMPILE_TIME = Duration.ofSeconds(4);
+
+    /** The optimising compiler takes up a method after some thousands of calls, and a round has about 30 requests. */
+    private static final int MOST_ROUNDS = 1500;
+
+    private static final Duration LONGEST_SEQUEL = Duration.ofSeconds(40);
+
+    /** The private index takes 70 MB, which no budget of the real node counts. */
+    private static final long LEAST_HEAP_FOR_SEQUEL = 1_000_000_000;
+
+    /**
+     * The property that lets the warm-up go on after the node is ready, which spares the first searches their slow seconds. It is
+     * off in a casual local cluster, where it would cost each node up to a minute of CPU. See journal/jvm-defaults.md.
+     */
+    public static final String GOES_ON = "shardlog.longWarmUp";
+
     private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
 
     private final CompletableFuture<ToyCluster> cluster = new CompletableFuture<>();
@@ -35,6 +51,7 @@ public final class WarmUp implements AutoCloseable {
     private final EventLoop loop = new EventLoop("warm-up", broken::completeExceptionally);
     private final Script script = new Script(loop);
     private final boolean withLucene;
+    private int rounds;
 
     public WarmUp(Role role) {
         this.withLucene = role == Role.INDEXER;
@@ -59,21 +76,38 @@ public final class WarmUp implements AutoCloseable {
 
     /** Repeats the common requests for a few seconds, if the JVM has an optimising compiler to profit from that. */
     public void compileCode() {
+        repeat(COMPILE_TIME, () -> false);
+    }
+
+    /** Goes on in the background until the code is hot, or real requests have come to do that. Then it closes this. */
+    public void finish(BooleanSupplier hasRequests) {
+        Thread.ofPlatform().name("warm-up-end").daemon().start(() -> {
+            if (Boolean.getBoolean(GOES_ON) && Runtime.getRuntime().maxMemory() >= LEAST_HEAP_FOR_SEQUEL) {
+                repeat(LONGEST_SEQUEL, hasRequests);
+            }
+            close();
+        });
+    }
+
+    private void repeat(Duration longest, BooleanSupplier enough) {
         String tiers = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("TieredStopAtLevel")
                 .getValue();
         if (tiers.equals("4") && !broken.isDone()) {
-            await(() -> repeat(loop.nowNs(), new CompletableFuture<>()));
+            long startNs = loop.nowNs();
+            await(() -> repeat(
+                    () -> loop.hasElapsed(startNs, longest) || enough.getAsBoolean(), new CompletableFuture<>()));
+            LOG.debug("the warm-up has played {} rounds", rounds);
         }
     }
 
-    private CompletableFuture<Done> repeat(long startNs, CompletableFuture<Done> ended) {
-        if (loop.hasElapsed(startNs, COMPILE_TIME)) {
+    private CompletableFuture<Done> repeat(BooleanSupplier enough, CompletableFuture<Done> ended) {
+        if (enough.getAsBoolean() || ++rounds > MOST_ROUNDS) {
             ended.complete(Done.DONE);
         } else {
             List<CompletableFuture<Done>> round =
                     script.round().stream().map(this::send).toList();
-            loop.when(Futures.all(round), sent -> loop.detach(repeat(startNs, ended)), ended::completeExceptionally);
+            loop.when(Futures.all(round), sent -> loop.detach(repeat(enough, ended)), ended::completeExceptionally);
         }
         return ended;
     }

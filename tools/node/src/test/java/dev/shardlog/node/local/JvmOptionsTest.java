@@ -20,8 +20,9 @@ final class JvmOptionsTest {
         JvmOptions machine = new JvmOptions(32, 128L << 30, Map.of());
 
         assertThat(machine.of(Role.INDEXER, ClusterOptions.DEFAULT.with(Map.of("indexers", 24))))
-                .contains("-XX:CICompilerCount=3", "-XX:MaxInlineLevel=9");
-        assertThat(machine.of(Role.INDEXER, ClusterOptions.DEFAULT)).noneMatch(option -> option.contains("Inline"));
+                .contains("-XX:CICompilerCount=3", "-XX:MaxInlineLevel=7");
+        assertThat(machine.of(Role.INDEXER, ClusterOptions.DEFAULT))
+                .contains("-XX:CICompilerCount=6", "-XX:MaxInlineLevel=9");
     }
 
     @ParameterizedTest
