@@ -32,3 +32,24 @@ None but the chosen ones was built or measured.
 - Nothing scrubs a base. A damaged one gives way to the one before it, and the oldest has none.
 - A replay sees only its own index, so it can differ from the replicas in a shard that has held as many documents as it can.
 - One gateway writes all of a job, from at most four replays.
+
+## Measured
+
+A default local cluster with 500,000 documents of about 550 bytes, on 8 cores of a machine whose other cores were busy. Four feeds each sent 10 `set`s every 20 ms or so.
+Each cell is one run: how long the step took, and the p99 of the feeds' acknowledgements meanwhile.
+
+| Step | One replay, pages of 512 KiB, all nodes on all cores | Two replays, pages of 256 KiB, indexers on five cores of their own |
+|---|---|---|
+| Only the feeds, early and late in the run | 36 ms; 7.6 ms | 32 ms; 12 ms |
+| `load`, the second time | 14.8 s, 28 ms | 18.7 s, 40 ms |
+| `restore` from the start of the log | 20.3 s, 34 ms | 16.0 s, 52 ms |
+| `restore` from a base | | 13.0 s, 48 ms |
+| `reindex` | 23.1 s, 22 ms | 15.0 s, 26 ms; the longest wait 52 ms |
+
+One replay was slower than a load, probably because the target's indexers idled while it applied a shard's log. So a partition's shards are now divided among the indexers.
+That and the smaller pages were not timed apart.
+
+**The goal of at most doubling the feeds' p99 is missed:** it is about four times that of the warm, idle cluster, and somewhat above that under a load. A job goes as fast as the indexers take its
+writes, and nothing slows it for the feeds' sake. Fewer pages in flight, or a rate that follows the writers' waits, are untried.
+
+The outside checker's `restores` passed its one run, with 5 kills and 7 pauses in 3 reindexes and 3 restores.
