@@ -91,6 +91,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Storefront search](storefront-search.md) | Collapsing, highlights, query strings, functions and suggestions across partitions |
 | [Nested objects](nested-objects.md) | Where a variant lives, so that its price is one cell |
 | [Autocomplete, and shop platforms](shop-platforms.md) | Completions in plain postings, and the share of platforms' requests that work |
+| [Feeds in and out](feeds.md) | Shards keep a name's last two sequences, an export copies the table, and old changes are replayed |
 | [Scrolls](scrolls.md) | A snapshot under a live feed, and where its cursor lives |
 | [Overload of searches](search-overload.md) | Gateways refuse early, and tokens share the lanes |
 | [Inverting a batch](batch-inversion.md) | A counting sort builds each refresh's segment, in place of Lucene's inverter |

@@ -1,0 +1,48 @@
+# Feeds in and out
+
+Trials as a platform team met three dead ends. A restarted feed could not learn where it was. A follower of the log kept prices that the index had refused. And no file could carry an index to a cluster with more shards.
+
+## Named producers
+
+Shards drop duplicates each by itself, so a name's next holder has to work out from their last entries whether the last request is whole.
+
+| Question | Options | Chosen |
+|---|---|---|
+| What came before a request that is there in part | The first plan had each entry carry the previous sequence. But `_append` does not state it, and a gateway that asks for it can hear a deposed writer, and would then log a wrong number | Each shard keeps the sequence before its own last. That comes from the log alone |
+| A request that skips a pending one, or reuses a sequence in other shards | Trust the client; or ask every shard before each request | Ask. It costs a round trip to each writer, which was not timed, and a name waits while any shard is down |
+| The rest of a request whose index was deleted | The usual derived id has a date, and is forgotten after a day. The request would then be pending for good | Fifteen fixed ids for each name, kept with it |
+| Knowing of a gap after cleanup has passed it | The chain forgets it, and a shard may have lost the name's only entry | The takeover puts the metadata's version in its checkpoint. Ids are versions, so one number covers all names |
+| Deleting | One commit would let shards forget the name before a recovery was sure to know that it had gone | Retire it, wait for the archive, ask the shards, and then remove it |
+
+An entry of any other producer is as large as before, and costs a few tests of one bit.
+
+The simulator found one mistake, in 2 of 90 runs: a fenced holder whose successor had used its sequence was told "other content" and not "fenced". With the rule for gaps taken out, 1 of the 14 usual runs fails.
+The Kafka example was killed ten times during switches, once in the middle of a request, and each of 138,200 adds counted once.
+
+`load` could number its requests by rows. But a second run reads the file by the mapping that the first has declared, and may reject other rows, so a count could skip a row that was never loaded. So the sequence includes a checksum of all batches so far.
+It uses one name, so that an abandoned load leaves only one behind, and joins waiting batches into requests of up to 8 MiB. Its speed against the pipelined load of 0.4.0 has not been measured.
+
+## Exports
+
+A scroll would have needed no new code, but its view is at no one position: a price shows at once, and new text only after a refresh. A replay of a base has exact positions, but first downloads a snapshot. So a replica copies its table, as it does for a digest.
+`load` infers types, and an undeclared number cannot be declared in OpenSearch's words. So an export is loaded by a path of its own, into an index that is made from its whole definition.
+
+## Changes
+
+Only the last option was built.
+
+| Option | Cost |
+|---|---|
+| A note in the store for each change | The simplest. But 1,000 writes a second of 1 KB are 170 GB in two days before compression, on every copy and in every snapshot |
+| Pages in the bucket | An uploader, an index of pages and their cleanup, and no snapshot may pass what is not uploaded |
+| The latest in memory, and a replay of a base for the rest | Nothing is stored, and it covers the time before the feed was on. A reader that lags costs a scratch copy of its partition, and waits for it |
+
+`PartitionBench shards=1 warm_s=60 timed_s=60 changes=…` gave these for applying one write of the storefront's mix, alternately, on cores that were busy with other work:
+
+| The feed | µs | KB of garbage |
+|---|---|---|
+| Off | 9.8, 11.5, 12.1 | 6.9, 6.9, 7.0 |
+| On | 19.5, 21.3, 21.7 | 11.6, 12.2, 12.1 |
+
+A change of a price otherwise never reads the document's text, and here it is decompressed and joined. Every copy pays that, so the feed is off by default. When it is off, a round looks up one setting and a write tests one field.
+Keeping only the row, and joining it when a reader asks, should save most of it, but would hold on to segments. How fast a replay catches up has not been measured.
