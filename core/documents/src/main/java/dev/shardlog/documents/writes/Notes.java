@@ -48,6 +48,10 @@ public final class Notes {
 
     private static final long OUTCOME_MICROS = 2 * TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
     private static final long SWEEP_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    /** A sweep asks every segment, so shards take turns. Steps of the golden ratio spread any number of them evenly. */
+    private static final long SWEEP_SPREAD_MICROS = (long) (0.618034 * SWEEP_MICROS);
+
     private static final long UNKNOWN = -1;
 
     private final Documents documents;
@@ -56,7 +60,7 @@ public final class Notes {
     /** No deletion is remembered past this time, which saves most new documents a lookup. */
     private long deletionsUntilMicros;
 
-    private long sweptMicros;
+    private long sweptPeriod = UNKNOWN;
     private @Nullable RejectionLog rejections;
     private @Nullable AppliedEpochs epochs;
 
@@ -115,8 +119,9 @@ public final class Notes {
             deletionsUntilMicros = nowMicros + DELETION_MICROS;
         }
         // The running time starts over if a shard loses its log.
-        if (Math.abs(nowMicros - sweptMicros) >= SWEEP_MICROS) {
-            sweptMicros = nowMicros;
+        long period = (nowMicros + shard * SWEEP_SPREAD_MICROS) / SWEEP_MICROS;
+        if (period != sweptPeriod) {
+            sweptPeriod = period;
             documents.purge(shard, INDEX, nowMicros);
         }
     }

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +93,7 @@ final class DocumentTable implements Documents {
     private final Map<String, Written> mappings = new HashMap<>();
 
     /** By shard, without notes. */
-    private final Map<Integer, long[]> counts = new HashMap<>();
+    private final IntObjectHashMap<long[]> counts = new IntObjectHashMap<>();
 
     private final long[] readBytes = new long[1];
 

@@ -3,11 +3,11 @@ package dev.shardlog.index.store;
 import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.apache.lucene.internal.hppc.IntLongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The documents whose present text is in no segment yet, oldest first. */
@@ -55,7 +55,7 @@ final class PendingDocuments {
     private final Set<Pending> notes = new LinkedHashSet<>();
 
     /** By shard, the least {@link Pending#since}. */
-    private final Map<Integer, Long> oldest = new HashMap<>();
+    private final IntLongHashMap oldest = new IntLongHashMap();
 
     private boolean oldestIsStale;
     private long bytes;
@@ -81,7 +81,7 @@ final class PendingDocuments {
             notes.add(pending);
         }
         count(pending, 1);
-        oldest.merge(pending.shard, since, Math::min);
+        oldest.put(pending.shard, Math.min(since, firstUnshown(pending.shard)));
         return pending;
     }
 
