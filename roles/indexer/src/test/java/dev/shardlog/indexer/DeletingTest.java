@@ -8,12 +8,14 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.query.reads.RejectionFinder;
 import dev.shardlog.runtime.Wire;
+import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
@@ -172,6 +174,27 @@ class DeletingTest {
                 () -> rig.create("shop-1", "{}"));
         assertThat(got.index()).isEqualTo("shop-2");
         assertThat(got.document()).isNotNull();
+    }
+
+    @Test
+    void aGetOnANodeThatHasMissedASwapDropsWhatItBeganByTheOldName() {
+        rig.append(Write.upsert("shop-1", "a", "{\"v\":1}"));
+        rig.append(Write.upsert("shop-2", "a", "{\"v\":2}"));
+        rig.refresh("shop-2");
+        aliases("{'add':{'index':'shop-1','alias':'shop'}}");
+        SimNode node = rig.world.start("late");
+        SearchClient late = new SearchClient(node, node.network(), new FakeMetadata(rig, node), rig.logOf(node)::tails);
+        rig.world.runFor(Duration.ofSeconds(1));
+        rig.cutFromMetadata.add("late");
+        aliases("{'add':{'index':'shop-2','alias':'shop'}},{'remove':{'index':'shop-1','alias':'shop'}}");
+
+        CompletableFuture<DocumentClient.Got> got = late.documents().get("shop", "a");
+        rig.world.runFor(Duration.ofSeconds(1));
+        assertThat(got).isNotDone();
+        rig.cutFromMetadata.clear();
+
+        assertThat(rig.world.await(got).index()).isEqualTo("shop-2");
+        assertThat(rig.world.await(got).document().source()).asString(UTF_8).isEqualTo("{\"v\":2}");
     }
 
     private <T> T overtakenBySwap(Class<?> message, Supplier<CompletableFuture<T>> read) {

@@ -312,7 +312,7 @@ final class Rig {
         assertThat(documents).isEqualTo(found.size());
     }
 
-    private LogSource logOf(SimNode node) {
+    LogSource logOf(SimNode node) {
         return new LogSource() {
             @Override
             public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
