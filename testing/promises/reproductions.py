@@ -448,6 +448,25 @@ def cut_off_leader(trial):
     trial.read_to_tails("main")
 
 
+def refused_write_lands(trial):
+    """A cut link holds a keyless write, whose copy goes round it and is turned away. After its 503 the first one lands."""
+    cluster, _ = boot(trial, shape={"metadata": 3, "writer": 2}, retention=3600)
+    api, gateway = trial.api, cluster["indexer-1"]
+    for nth, cut in enumerate([True, False, True, True, True]):
+        owner, index = cluster[trial.shards()[0]["writer"]], f"/new{nth}"
+        api.insist("PUT", "/a/_doc/warm", {}, node=gateway)
+        cluster.pause(*cluster.of("metadata"))
+        cluster.impair("cut", [gateway] if cut else [], [owner], True)
+        status = api.attempt("POST", index + "/_doc?timeout=1s", {}, node=gateway)["status"]
+        cluster.resume(*cluster.of("metadata"))
+        api.insist("PUT", index, {}, node=owner)
+        cluster.network.heal()
+        trial.rest(4)
+        api.insist("POST", index + "/_refresh")
+        count = api.insist("GET", index + "/_count")["body"]["count"]
+        trial.expect(status == 500 or not count, "a refusal logs nothing", f"cut: {cut}, {status}, {count} landed")
+
+
 ALL = (
     clock_locks_shard,
     clock_doubles_key,
@@ -463,4 +482,5 @@ ALL = (
     cut_off_writer,
     green_with_two_copies,
     append_resend_400,
+    refused_write_lands,
 )

@@ -3,9 +3,11 @@ package dev.shardlog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
+import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -82,5 +84,29 @@ class CutLinkTest {
         scene.runMillis(3000);
 
         assertThat(answers).as("a search goes round the link").anyMatch(Http.Answer::isOk);
+    }
+
+    /** A failed link delivers what it holds once it works again. Only the copies that went round it have been turned away. */
+    @Test
+    void aWriteThatAFailedLinkStillHoldsIsNotSaidToBeUnlogged() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 1, Duration.ofHours(1)), SimCluster.BROKERS);
+        Http http = new Http(scene.cluster, "shop");
+        scene.runMillis(11_000);
+        Wires wires = scene.world.wires();
+        Wires.Rule outage = wires.hold(message -> message.to().startsWith("metadata"));
+        Wires.Rule link = wires.hold(
+                message -> message.from().equals("indexer-1") && message.to().equals("writer-1"));
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        http.sendTo("indexer-1", "PUT /shop/_doc/late?timeout=1s", "{}", null, answer::complete);
+        int status = scene.world.await(answer).status();
+
+        outage.lift();
+        http.await("PUT /shop/_doc/other", "{}");
+        link.lift();
+        scene.runMillis(1000);
+
+        assertThat(http.await("GET /shop/_doc/late", "").path("found").asBoolean())
+                .isTrue();
+        assertThat(status).as("the status of a write that landed").isEqualTo(500);
     }
 }

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 /**
  * Lets a node ask a writer or an indexer through a third node while this node's own link to it is cut. The cluster sees no fault then, and
  * moves nothing. The answers are still that node's own, so they are as fresh as direct ones. Calls that are open when the way
- * changes are sent again, so use it only for requests that may be repeated.
+ * changes are sent again, and the caller sees one answer. Where a refusal must prove that nothing happened, use {@link #sendingOnce}.
  *
  * <pre>
  * SOUND     -> PINGING     calls have waited in silence, or one has been lost
@@ -68,7 +68,23 @@ public final class NodeDetours implements Network {
 
     @Override
     public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout, Consumer<R> earlyParts) {
-        return routes.computeIfAbsent(to, Route::new).call(request, timeout, earlyParts);
+        return routes.computeIfAbsent(to, Route::new).call(request, timeout, earlyParts, true);
+    }
+
+    /** The same ways, for a caller that counts its copies. A call that is open when the way changes fails as {@code UNKNOWN}. */
+    public Network sendingOnce() {
+        return new Network() {
+            @Override
+            public <R> CompletableFuture<R> call(
+                    Address to, Request<R> request, Duration timeout, Consumer<R> earlyParts) {
+                return routes.computeIfAbsent(to, Route::new).call(request, timeout, earlyParts, false);
+            }
+
+            @Override
+            public <Q extends Request<R>, R> void serveInParts(Class<Q> type, Handler<Q, R> handler) {
+                network.serveInParts(type, handler);
+            }
+        };
     }
 
     @Override
@@ -103,7 +119,7 @@ public final class NodeDetours implements Network {
             this.way = peer;
         }
 
-        <R> CompletableFuture<R> call(Request<R> request, Duration timeout, Consumer<R> earlyParts) {
+        <R> CompletableFuture<R> call(Request<R> request, Duration timeout, Consumer<R> earlyParts, boolean resends) {
             if (open.isEmpty() && !hasLostCall) {
                 sinceNs = loop.awakeNs();
             }
@@ -111,7 +127,7 @@ public final class NodeDetours implements Network {
                 ticking = true;
                 loop.schedule(tick, this::tick);
             }
-            Call<R> call = new Call<>(request, loop.nowNs() + timeout.toNanos(), earlyParts);
+            Call<R> call = new Call<>(request, loop.nowNs() + timeout.toNanos(), earlyParts, resends);
             open.add(call);
             call.send();
             return call.result;
@@ -145,7 +161,7 @@ public final class NodeDetours implements Network {
                             heard();
                         } else if (stage == Stage.SEARCHING) {
                             take(by);
-                            List.copyOf(open).forEach(Call::send);
+                            List.copyOf(open).forEach(Call::changeWay);
                         }
                     },
                     failure -> {});
@@ -205,12 +221,23 @@ public final class NodeDetours implements Network {
             private final Request<R> request;
             private final long deadlineNs;
             private final Consumer<R> earlyParts;
+            private final boolean resends;
             private int attempts;
 
-            Call(Request<R> request, long deadlineNs, Consumer<R> earlyParts) {
+            Call(Request<R> request, long deadlineNs, Consumer<R> earlyParts, boolean resends) {
+                this.resends = resends;
                 this.earlyParts = earlyParts;
                 this.request = request;
                 this.deadlineNs = deadlineNs;
+            }
+
+            void changeWay() {
+                if (resends) {
+                    send();
+                } else {
+                    open.remove(this);
+                    result.completeExceptionally(Failure.unknown("the link to " + peer + " has failed"));
+                }
             }
 
             void send() {

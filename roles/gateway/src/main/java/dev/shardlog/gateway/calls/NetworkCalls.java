@@ -39,7 +39,7 @@ public final class NetworkCalls implements ClusterCalls {
         this.network = network;
         this.metadata = metadata;
         this.backends = backends;
-        this.router = new Router(loop, network, metadata.state().routes());
+        this.router = new Router(loop, network.sendingOnce(), metadata.state().routes());
         this.reader = new LogReader(loop, network, metadata, backends, READ_PACE);
         AliasHistory aliases = new AliasHistory();
         metadata.onChange(() -> {
