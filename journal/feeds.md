@@ -46,3 +46,9 @@ Only the last option was built.
 
 A change of a price otherwise never reads the document's text, and here it is decompressed and joined. Every copy pays that, so the feed is off by default. When it is off, a round looks up one setting and a write tests one field.
 Keeping only the row, and joining it when a reader asks, should save most of it, but would hold on to segments. How fast a replay catches up has not been measured.
+
+## From outside
+
+`run.py feeds 1` has run once, through 21 faults, on cores that other work kept 94 to 99% busy. All 288 takeovers of names, 51,770 changes and 103 exports agreed with the replay of the log.
+The run still failed. The cluster did not turn green within 90 s of the last fault, while the metadata kept electing leaders and shards kept falling back, and one 500 came at the very edge of its hold. The busy cores are the likely cause, which has not been shown.
+No takeover in it found a request in part, so only the simulator and the Kafka example have covered that.
