@@ -1,6 +1,7 @@
 package dev.shardlog.broker;
 
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.List;
  * @param blocks joined
  * @param closed segments to seal once the blocks are accepted
  */
+@Compact
 @WireName("broker.append-blocks")
 public record AppendBlocks(long incarnation, byte[] blocks, List<SegmentId> closed)
         implements Request<AppendBlocks.Synced> {
@@ -22,5 +24,6 @@ public record AppendBlocks(long incarnation, byte[] blocks, List<SegmentId> clos
     }
 
     /** Every block is synced, except that nothing is promised for the {@code sealed} segments. */
+    @Compact
     public record Synced(List<SegmentId> sealed) {}
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.protocol;
 
+import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.List;
  * @param pending the names of all unacknowledged writes of the entries' senders, if those use several. A logged write ties the
  *     earlier ones to its version of the aliases, so it has to wait while one of them is held
  */
+@Compact
 @WireName("writer.append")
 public record Append(byte[] entries, long aliases, UsedNames pending)
         implements Request<Append.Answers>, Request.FromClient {
@@ -60,6 +62,7 @@ public record Append(byte[] entries, long aliases, UsedNames pending)
      *     first position and its timestamp. If it has expired, the position is the highest sequence that the shard may
      *     have forgotten
      */
+    @Compact
     public record Answers(long[] fields) {
         public static final int FIELDS = 4;
         private static final List<Verdict> VERDICTS = List.of(Verdict.values());

@@ -1,10 +1,12 @@
 package dev.shardlog.reader;
 
+import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 
 /** A writer asks an indexer how far it has come in some shards, to pace their feeds. */
+@Compact
 @WireName("indexer.ask-progress")
 public record AskProgress(List<Integer> shards) implements Request<AskProgress.Report> {
     /**
@@ -14,5 +16,6 @@ public record AskProgress(List<Integer> shards) implements Request<AskProgress.R
     public record Progress(int shard, long applied, long searchable, boolean busy, boolean hasTextBacklog) {}
 
     /** It leaves out the copies that are catching up after a fault. */
+    @Compact
     public record Report(List<Progress> shards) {}
 }

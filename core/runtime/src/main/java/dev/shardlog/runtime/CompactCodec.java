@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * number       zigzag, 7 bits to a byte. Also a boolean, the bits of a float or a double, and an enum's ordinal
  * sealed type  the place of its WireName among the sorted ones, and then that record
  * nullable     0, or 1 and the value
+ * large array  minus its length. Its bytes follow the message, uncopied
  * others       the count, and then the bytes, the elements, or the keys and values in turn
  * </pre>
  *
@@ -50,9 +51,9 @@ final class CompactCodec {
         }
     }
 
-    void encode(Object value, OutputStream stream) {
+    void encode(Object value, OutputStream stream, @Nullable List<byte[]> attached) {
         try {
-            CompactOutput out = new CompactOutput(stream);
+            CompactOutput out = new CompactOutput(stream, attached);
             out.number(fingerprint);
             root.write(out, value);
             out.flush();
@@ -61,9 +62,9 @@ final class CompactCodec {
         }
     }
 
-    Object decode(byte[] bytes, int offset, int length) {
+    Object decode(byte[] bytes, int offset, int length, int attachedBytes) {
         try {
-            CompactInput in = new CompactInput(bytes, offset, length);
+            CompactInput in = new CompactInput(bytes, offset, length, attachedBytes);
             if (in.number() != fingerprint) {
                 throw CompactInput.malformed("it has the fields of another release");
             }

@@ -8,13 +8,17 @@ import java.util.Arrays;
 public final class CompactInput {
     private final byte[] bytes;
     private final int end;
+    private final int attachedEnd;
     private int at;
+    private int attachedAt;
     private int depth;
 
-    CompactInput(byte[] bytes, int offset, int length) {
+    CompactInput(byte[] bytes, int offset, int length, int attachedBytes) {
         this.bytes = bytes;
         this.at = offset;
         this.end = offset + length;
+        this.attachedAt = end;
+        this.attachedEnd = end + attachedBytes;
     }
 
     public long number() {
@@ -40,7 +44,10 @@ public final class CompactInput {
 
     /** How many elements follow. Each takes a byte at least, so a short message cannot ask for much memory. */
     int count() {
-        long count = number();
+        return fitting(number());
+    }
+
+    private int fitting(long count) {
         if (count < 0 || count > end - at) {
             throw malformed(count + " elements do not fit");
         }
@@ -48,7 +55,13 @@ public final class CompactInput {
     }
 
     byte[] bytes() {
-        int length = count();
+        long given = number();
+        if (given < 0 && given >= attachedAt - attachedEnd) {
+            int from = attachedAt;
+            attachedAt -= (int) given;
+            return Arrays.copyOfRange(bytes, from, attachedAt);
+        }
+        int length = fitting(given);
         at += length;
         return Arrays.copyOfRange(bytes, at - length, at);
     }
@@ -93,7 +106,7 @@ public final class CompactInput {
     }
 
     void requireEnd() {
-        if (at != end) {
+        if (at != end || attachedAt != attachedEnd) {
             throw malformed("it goes on after its end");
         }
     }

@@ -4,17 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the values of a {@link CompactCodec}, whose {@link RecordForms} call the public methods. */
 public final class CompactOutput {
     private static final int BUFFER_BYTES = 1024;
     private static final int LONGEST_NUMBER = 10;
+    private static final int LEAST_ATTACHED_BYTES = 32 << 10;
 
     private final OutputStream out;
+    private final @Nullable List<byte[]> attached;
     private final byte[] buffer = new byte[BUFFER_BYTES];
     private int size;
 
-    CompactOutput(OutputStream out) {
+    /** @param attached takes the large arrays, which then follow the message in that order; null to keep them within it */
+    CompactOutput(OutputStream out, @Nullable List<byte[]> attached) {
+        this.attached = attached;
         this.out = out;
     }
 
@@ -30,6 +36,15 @@ public final class CompactOutput {
     }
 
     void bytes(byte[] bytes) throws IOException {
+        if (attached != null && bytes.length >= LEAST_ATTACHED_BYTES) {
+            number(-bytes.length);
+            attached.add(bytes);
+        } else {
+            inline(bytes);
+        }
+    }
+
+    private void inline(byte[] bytes) throws IOException {
         number(bytes.length);
         if (size + bytes.length > BUFFER_BYTES) {
             flush();
@@ -47,11 +62,11 @@ public final class CompactOutput {
                 int[] whole = text.codePoints()
                         .map(point -> Character.getType(point) == Character.SURROGATE ? 0xFFFD : point)
                         .toArray();
-                bytes(new String(whole, 0, whole.length).getBytes(UTF_8));
+                inline(new String(whole, 0, whole.length).getBytes(UTF_8));
                 return;
             }
         }
-        bytes(text.getBytes(UTF_8));
+        inline(text.getBytes(UTF_8));
     }
 
     public void truth(boolean value) throws IOException {

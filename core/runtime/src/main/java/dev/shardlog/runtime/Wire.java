@@ -56,22 +56,23 @@ public final class Wire {
     private Wire() {}
 
     public static byte[] encode(Object value) {
-        if (COMPACT.get(value.getClass()).isEmpty()) {
+        Optional<CompactCodec> compact = COMPACT.get(value.getClass());
+        if (compact.isEmpty()) {
             return CBOR.writeValueAsBytes(value);
         }
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        encode(value, out);
+        compact.get().encode(value, out, null);
         return out.toByteArray();
     }
 
     /** Writes a message without its large arrays, and returns those, to be sent after it as they are. */
     public static List<byte[]> encode(Object value, OutputStream out) {
         Optional<CompactCodec> compact = COMPACT.get(value.getClass());
-        if (compact.isPresent()) {
-            compact.get().encode(value, out);
-            return List.of();
-        }
         List<byte[]> attached = new ArrayList<>(0);
+        if (compact.isPresent()) {
+            compact.get().encode(value, out, attached);
+            return attached;
+        }
         CBOR.writer()
                 .withAttribute(Attachments.KEY, new Attachments.Outgoing(attached))
                 .writeValue(out, value);
@@ -91,7 +92,7 @@ public final class Wire {
     public static Object decode(byte[] bytes, int offset, int length, int attachedBytes, Type type) {
         Optional<CompactCodec> compact = type instanceof Class<?> raw ? COMPACT.get(raw) : Optional.empty();
         if (compact.isPresent()) {
-            return compact.get().decode(bytes, offset, length);
+            return compact.get().decode(bytes, offset, length, attachedBytes);
         }
         try {
             Object value = attachedBytes == 0

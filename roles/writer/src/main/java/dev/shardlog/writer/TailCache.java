@@ -39,6 +39,7 @@ final class TailCache {
         long first;
         long next;
         long batches;
+        long lastSignposted = -1;
         long bytes;
         final NavigableMap<Long, Signpost> signposts = new TreeMap<>();
     }
@@ -96,6 +97,7 @@ final class TailCache {
         if (++kept.batches % BATCHES_PER_SIGNPOST == 0) {
             signposts.addLast(new Signpost(kept, batch.position(), endAddress, kept.bytes));
             kept.signposts.put(batch.position(), signposts.getLast());
+            kept.lastSignposted = batch.position();
         }
         endAddress += HEADER_BYTES + size;
         while (!signposts.isEmpty() && !isIntact(signposts.getFirst().address())) {
@@ -135,6 +137,9 @@ final class TailCache {
 
     /** The address of a batch that lies no earlier than the last one of a read, and not far beyond it. */
     private static long addressBeyond(Kept kept, long from, int maxBytes) {
+        if (from > kept.lastSignposted) {
+            return kept.newestAddress;
+        }
         Collection<Signpost> ahead = kept.signposts.tailMap(from, true).values();
         long startBytes = -1;
         for (Signpost signpost : ahead) {

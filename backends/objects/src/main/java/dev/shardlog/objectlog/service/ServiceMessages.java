@@ -2,6 +2,7 @@ package dev.shardlog.objectlog.service;
 
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
+import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
@@ -24,6 +25,7 @@ public final class ServiceMessages {
      * @param closed segments whose appenders have closed
      * @param patienceMillis how long the service may hold it before it answers with what it knows
      */
+    @Compact
     @WireName("objects.upload-blocks")
     public record UploadBlocks(long incarnation, long sender, byte[] blocks, List<SegmentId> closed, int patienceMillis)
             implements Request<Progress> {}
@@ -36,6 +38,7 @@ public final class ServiceMessages {
      * @param crowded in a segment that is spread over so many objects that it should end
      * @param windowBytes how much the sender may have unanswered from now on
      */
+    @Compact
     public record Progress(long[] durable, long[] sealed, long[] missed, long[] crowded, long windowBytes) {}
 
     /** Stores all of a segment, though the store is full, and seals it. */
