@@ -9,7 +9,7 @@ Shards drop duplicates each by itself, so a name's next holder has to work out f
 | Question | Options | Chosen |
 |---|---|---|
 | What came before a request that is there in part | The first plan had each entry carry the previous sequence. But `_append` does not state it, and a gateway that asks for it can hear a deposed writer, and would then log a wrong number | Each shard keeps the sequence before its own last. That comes from the log alone |
-| A request that skips a pending one, or reuses a sequence in other shards | Trust the client; or ask every shard before each request | Ask. It costs a round trip to each writer, which was not timed, and a name waits while any shard is down |
+| A request that skips a pending one, or reuses a sequence in other shards | Trust the client; or ask every shard before each request | Ask. It costs a round trip to each writer (with one, medians of 2.6, 2.3 and 2.8 ms against 2.2, 2.0 and 2.4), and a name waits while any shard is down |
 | The rest of a request whose index was deleted | The usual derived id has a date, and is forgotten after a day. The request would then be pending for good | Fifteen fixed ids for each name, kept with it |
 | Knowing of a gap after cleanup has passed it | The chain forgets it, and a shard may have lost the name's only entry | The takeover puts the metadata's version in its checkpoint. Ids are versions, so one number covers all names |
 | Deleting | One commit would let shards forget the name before a recovery was sure to know that it had gone | Retire it, wait for the archive, ask the shards, and then remove it |
@@ -20,11 +20,11 @@ The simulator found one mistake, in 2 of 90 runs: a fenced holder whose successo
 The Kafka example was killed ten times during switches, once in the middle of a request, and each of 138,200 adds counted once.
 
 `load` could number its requests by rows. But a second run reads the file by the mapping that the first has declared, and may reject other rows, so a count could skip a row that was never loaded. So the sequence includes a checksum of all batches so far.
-It uses one name, so that an abandoned load leaves only one behind, and joins waiting batches into requests of up to 8 MiB. Its speed against the pipelined load of 0.4.0 has not been measured.
+It uses one name, so that an abandoned load leaves only one behind, and joins waiting batches into requests of up to 8 MiB. That is slower than the pipeline was. On 8 cores, 150,000 documents of 1 KB took 6.4, 5.6 and 6.1 s against 4.8, 4.3 and 4.3, run alternately. Probably the cause is that a request is checked and encoded only once the one before is answered; it was not profiled.
 
 ## Exports
 
-A scroll would have needed no new code, but its view is at no one position: a price shows at once, and new text only after a refresh. A replay of a base has exact positions, but first downloads a snapshot. So a replica copies its table, as it does for a digest.
+A scroll would have needed no new code, but its view is at no one position: a price shows at once, and new text only after a refresh. A replay of a base has exact positions, but first downloads a snapshot. So a replica copies its table, as it does for a digest. Those 150,000 documents are exported in 3.1 to 3.6 s, with the start of the command.
 `load` infers types, and an undeclared number cannot be declared in OpenSearch's words. So an export is loaded by a path of its own, into an index that is made from its whole definition.
 
 ## Changes
@@ -43,6 +43,8 @@ Only the last option was built.
 |---|---|---|
 | Off | 9.8, 11.5, 12.1 | 6.9, 6.9, 7.0 |
 | On | 19.5, 21.3, 21.7 | 11.6, 12.2, 12.1 |
+
+On a quiet cluster of real processes, the apply thread took 4.3, 4.0 and 3.7 µs for a change of a price with the feed off, and 9.6, 9.1 and 8.7 with it on. One reader then got 100,000 changes in 1.3 s.
 
 A change of a price otherwise never reads the document's text, and here it is decompressed and joined. Every copy pays that, so the feed is off by default. When it is off, a round looks up one setting and a write tests one field.
 Keeping only the row, and joining it when a reader asks, should save most of it, but would hold on to segments. How fast a replay catches up has not been measured.
