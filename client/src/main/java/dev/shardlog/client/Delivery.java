@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A request's <em>layout</em> is how it splits into entries by one version of the aliases. If its names have ever meant
  * other indexes, the shards of every layout are first asked whether they hold part of it, which also fences the older
  * layouts. If none does, it takes the present layout. Otherwise it keeps the one whose entries are there. Should an index of
- * that one have been deleted, the rest becomes a request of its own, under a producer that every node derives alike.
+ * that one have been deleted or copied, the rest becomes a request of its own, under a producer that every node derives alike.
  *
  * <p>A named producer's request always asks, and asks every shard. So it cannot follow one that is there only in part, or take the
  * sequence of another, which would leave the name's next holder a wrong {@link ProducerProgress}.

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>They stay even if that index has been deleted since, because in another shard they could follow later calls. They are then
  * {@linkplain Write#orphaned orphaned}, and go the way of the calls around them. Only writes to a free name that an alias has taken
  * have no old index. They move, unless their new shard has later writes of the producer: then their call is refused.
+ *
+ * <p>Nothing stays with an index that a reindex has copied, where it would be lost. It moves even behind later calls. Those are to
+ * other documents, since later writes to its own have waited behind it.
  */
 final class Dispatcher implements Flow.Listener {
     /** @param writes those that are in no queue, by place, each with the index that it was last resolved to */
@@ -142,7 +145,9 @@ final class Dispatcher implements Flow.Listener {
                 continue;
             }
             names.add(submission.nameOf(place));
-            if (!write.index().equals(requireNonNull(call.writes()[place]).index())
+            String before = requireNonNull(call.writes()[place]).index();
+            if (!write.index().equals(before)
+                    && !flow.aliases.wasCopied(submission.nameOf(place), before)
                     && flow.hasLoggedSince(write.shard(router.routes().shards()), submission.number)) {
                 String why = "[" + submission.nameOf(place) + "] has become an alias, and its writes would reach ["
                         + write.index() + "] out of order, behind later ones of this producer";
@@ -200,7 +205,9 @@ final class Dispatcher implements Flow.Listener {
             if (write == null || (stays && flow.aliases.mayStay(name, write.index()))) {
                 continue;
             }
-            if (stays && !(write.index().equals(name) && flow.aliases.wasFree(name))) {
+            boolean moves = flow.aliases.wasCopied(name, write.index())
+                    || (write.index().equals(name) && flow.aliases.wasFree(name));
+            if (stays && !moves) {
                 writes[place] = write.orphaned();
             } else {
                 String index = flow.aliases.indexOf(name);

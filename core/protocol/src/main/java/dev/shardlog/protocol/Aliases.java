@@ -5,6 +5,7 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +32,11 @@ public record Aliases(long version, Map<String, Alias> byName) {
     /**
      * Where a name's writes went before the version {@code until}.
      *
-     * @param exists whether that index has not been deleted since
+     * @param exists whether that index still takes the rest of a request: it has been neither deleted nor copied
      * @param free whether it never was an index: the alias took a name that nothing had been written to
+     * @param copied whether a reindex has ended this, and the next index has taken over all that was logged until then
      */
-    public record Former(@Nullable String index, long until, boolean exists, boolean free) {}
+    public record Former(@Nullable String index, long until, boolean exists, boolean free, boolean copied) {}
 
     /** @param next the name that the next page starts with; null for the last */
     public record Page(Aliases part, @Nullable String next) {}
@@ -79,19 +81,27 @@ public record Aliases(long version, Map<String, Alias> byName) {
         return alias == null || alias.complete();
     }
 
-    /** Whether a write that was once resolved to {@code index} may still go there, and will not bring it back from deletion. */
+    /** Whether a write that was once resolved to {@code index} may still go there, and is neither left behind by a copy nor brings it back from deletion. */
     public boolean mayStay(String name, String index) {
         return index.equals(indexOf(name))
-                || formerOf(name).stream().anyMatch(former -> former.exists() && index.equals(former.index()));
+                || (!wasCopied(name, index)
+                        && formerOf(name).stream().anyMatch(former -> former.exists() && index.equals(former.index())));
+    }
+
+    /** Whether the name has last left this index by a reindex. */
+    public boolean wasCopied(String name, String index) {
+        return lastLeft(name, index).filter(Former::copied).isPresent();
     }
 
     /** Whether the name was free when an alias last took it. */
     public boolean wasFree(String name) {
+        return lastLeft(name, name).filter(Former::free).isPresent();
+    }
+
+    private Optional<Former> lastLeft(String name, String index) {
         return formerOf(name).stream()
-                .filter(former -> name.equals(former.index()))
-                .findFirst()
-                .map(Former::free)
-                .orElse(false);
+                .filter(former -> index.equals(former.index()))
+                .findFirst();
     }
 
     public static Failure noWriteIndex(String alias) {

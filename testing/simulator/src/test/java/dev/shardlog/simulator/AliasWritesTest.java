@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -237,6 +238,27 @@ class AliasWritesTest {
 
         assertThat(indexesOf(writes, scene.world.await(before))).containsOnly("old");
         assertThat(indexesOf(later, scene.world.await(after))).containsOnly("new");
+    }
+
+    @Test
+    void aProducerLeavesNoWriteInAnIndexThatHasBeenCopied() {
+        scene.change(pointing("old"));
+        Producer java = scene.producer("java");
+        scene.world.await(java.append(scene.writes(SHOP, 1)));
+        Wires.Rule held = holdAppends("java");
+        List<Write> second = scene.writes(SHOP, 30);
+        CompletableFuture<List<Ack>> firstCall = java.append(writes);
+        CompletableFuture<List<Ack>> secondCall = java.append(second);
+        scene.world.runFor(Duration.ofMillis(100));
+        scene.change(change -> change.swapToCopy(SHOP, "new"));
+        held.lift();
+
+        Function<Write, String> home = write -> isHeld(write.to("old")) ? "new" : "old";
+        assertThat(indexesOf(writes, scene.world.await(firstCall)))
+                .contains("old", "new")
+                .isEqualTo(writes.stream().map(home).toList());
+        assertThat(indexesOf(second, scene.world.await(secondCall)))
+                .isEqualTo(second.stream().map(home).toList());
     }
 
     /** A write whose shard is the first one in the index {@code old}, and has another writer in {@code new}. */

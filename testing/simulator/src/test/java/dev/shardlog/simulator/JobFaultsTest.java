@@ -1,6 +1,7 @@
 package dev.shardlog.simulator;
 
 import static dev.shardlog.simulator.JobScene.restoring;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Bases;
@@ -11,11 +12,14 @@ import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Restores and reindexes run under a feed, while the nodes that run them restart and pause. */
@@ -64,6 +68,37 @@ class JobFaultsTest {
         scene.ask("POST /shop/_refresh", "");
 
         assertThat(scene.ask("GET /_alias/shop", "").propertyNames()).containsExactly("v2");
+        assertThat(scene.found("shop")).isEqualTo(ledger);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"POST /_log/producers", "PUT /_log/producers/stock"})
+    void theRestOfARequestThatTheSwapHasCutReachesTheNewIndex(String producing) {
+        JobScene scene = aliased(2);
+        Map<String, Long> ledger = new TreeMap<>(scene.stock);
+        ledger.replaceAll((id, stock) -> stock + 1);
+        String request = "{'producer':'%s','sequence':1,'writes':[%s]}"
+                .formatted(
+                        scene.ask(producing, "").get("producer").asString(),
+                        ledger.keySet().stream()
+                                .map(id -> "{'op':'add','id':'" + id + "','doc':{'stock':1}}")
+                                .collect(joining(",")));
+        Wires.Rule lost = scene.world
+                .wires()
+                .drop(message -> message.request() instanceof Append
+                        && message.from().equals("indexer-1")
+                        && !message.to().equals("writer-1"));
+        CompletableFuture<Http.Answer> cut = new CompletableFuture<>();
+        scene.http.sendTo("indexer-1", "POST /shop/_append", request.replace('\'', '"'), null, cut::complete);
+        assertThat(scene.world.await(cut).status()).isEqualTo(503);
+        lost.lift();
+        scene.ask("POST /shop/_refresh", "");
+        assertThat(scene.found("shop")).isNotEqualTo(scene.stock).isNotEqualTo(ledger);
+
+        scene.ask("PUT /_log/jobs/v2", "{'reindex':'shop'}");
+        scene.awaitDone("v2");
+        assertThat(scene.ask("POST /shop/_append", request)).isEqualTo(scene.ask("POST /shop/_append", request));
+        scene.ask("POST /shop/_refresh", "");
         assertThat(scene.found("shop")).isEqualTo(ledger);
     }
 

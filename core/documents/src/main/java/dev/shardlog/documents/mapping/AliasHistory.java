@@ -35,8 +35,9 @@ public final class AliasHistory {
     /**
      * @param generation that of the index's name
      * @param free whether the index was only a name that nothing had been written to
+     * @param copied whether the name has left it by a reindex
      */
-    record Target(@Nullable String index, int generation, long until, boolean free) {}
+    record Target(@Nullable String index, int generation, long until, boolean free, boolean copied) {}
 
     /** @param targets newest first */
     record Past(List<Target> targets, boolean complete) {}
@@ -64,7 +65,7 @@ public final class AliasHistory {
             if (!targets.isEmpty() || !past.targets().isEmpty()) {
                 List<Aliases.Former> former = past.targets().stream()
                         .map(target -> new Aliases.Former(
-                                target.index(), target.until(), exists(state, target), target.free()))
+                                target.index(), target.until(), exists(state, target), target.free(), target.copied()))
                         .toList();
                 byName.put(name, new Aliases.Alias(Names.writeIndex(name, targets), former, past.complete()));
             }
@@ -75,6 +76,7 @@ public final class AliasHistory {
     /** It must change only with the version, so it does not ask whether a write has created the index yet. */
     private static boolean exists(ClusterState state, Target target) {
         return target.index() != null
+                && !target.copied()
                 && Names.of(state, target.index()).generation() == target.generation()
                 && !Names.isAlias(state, target.index());
     }
@@ -114,11 +116,12 @@ public final class AliasHistory {
             String name,
             @Nullable String index,
             boolean free,
+            boolean copied,
             int sharers,
             Map<String, byte[]> writes) {
         Past past = pastOf(state, name);
-        Target left =
-                new Target(index, index == null ? 0 : Names.of(state, index).generation(), nextVersion(state), free);
+        Target left = new Target(
+                index, index == null ? 0 : Names.of(state, index).generation(), nextVersion(state), free, copied);
         List<Target> all =
                 Stream.concat(Stream.of(left), past.targets().stream()).toList();
         int kept = Math.min(all.size(), SWAPS_KEPT);

@@ -34,6 +34,7 @@ public final class NameChange {
     private final Set<String> created = new TreeSet<>();
     private final Set<String> deleted = new TreeSet<>();
     private final Set<String> fenced = new TreeSet<>();
+    private final Set<String> copied = new TreeSet<>();
     private @Nullable Map<String, Set<String>> aliasesByIndex;
     private @Nullable List<String> allIndexes;
     private long @Nullable [] heldAt;
@@ -88,6 +89,14 @@ public final class NameChange {
                     .as("invalid_alias_name_exception");
         }
         targets(alias).put(target.index(), target);
+    }
+
+    /** Moves an alias of one index to a copy of it. The rest of a request that is logged in part goes there too. */
+    public void swapToCopy(String alias, String copy) {
+        Names.Target old = Names.of(state, alias).targets().getFirst();
+        removeAlias(alias, old.index());
+        addAlias(alias, new Names.Target(copy, old.writable()));
+        copied.add(alias);
     }
 
     /** Makes another command part of this change. */
@@ -258,7 +267,7 @@ public final class NameChange {
             }
             String former = Names.writeIndex(name, before.targets());
             if (!Objects.equals(former, Names.writeIndex(name, targets))) {
-                AliasHistory.moved(state, name, former, isFree(name), changed.size(), writes);
+                AliasHistory.moved(state, name, former, isFree(name), copied.contains(name), changed.size(), writes);
             } else if (ends) {
                 AliasHistory.advance(state, writes);
             }

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.NameChange;
-import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.query.names.IndexClient;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -129,11 +128,7 @@ final class JobRun {
 
     /** Returns whether it has to be tried again. A search of the alias must find afterwards all that it could before. */
     private CompletableFuture<Boolean> swap(String alias, Follower follower) {
-        Consumer<NameChange> plan = change -> {
-            Names.Target old = Names.of(change.before(), alias).targets().getFirst();
-            change.removeAlias(alias, old.index());
-            change.addAlias(alias, new Names.Target(name, old.writable()));
-        };
+        Consumer<NameChange> plan = change -> change.swapToCopy(alias, name);
         IndexClient.HeldStep lastRound = positions -> around.loop()
                 .within(
                         LONGEST_HOLD,
