@@ -332,7 +332,8 @@ final class HostedPartition {
                         replica.applied()[slot],
                         replica.searchable()[slot],
                         replica.isBusy(),
-                        replica.pendingBytes() > Math.min(SMALL_BATCH_BYTES, bufferBytes / 4)));
+                        replica.pendingBytes() > Math.min(SMALL_BATCH_BYTES, bufferBytes / 4),
+                        replica.isShortOfRoom()));
     }
 
     boolean isBehind() {

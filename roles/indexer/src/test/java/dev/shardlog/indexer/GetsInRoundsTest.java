@@ -69,6 +69,16 @@ class GetsInRoundsTest {
     }
 
     @Test
+    void aReplicaShowsABacklogInStepsThoughNoGetWaits() throws IOException {
+        long[] first = applier.apply(rig.state, new Round(works(), true), false).positions();
+        long[] second =
+                applier.apply(rig.state, new Round(works(), true), false).positions();
+
+        assertThat(first).containsExactly(WRITES, 112, 0, 0);
+        assertThat(second).containsExactly(WRITES, 112, WRITES, 112);
+    }
+
+    @Test
     void aFloodOfGetsDoesNotStopTheWrites() throws IOException {
         round(IntStream.range(0, 100).mapToObj(n -> get(0, 0)).toArray(Get[]::new));
 
@@ -129,10 +139,14 @@ class GetsInRoundsTest {
                         IntStream.range(0, SHARDS).mapToLong(applier::position).sum())));
     }
 
-    private long[] round(Get... gets) throws IOException {
-        Round round = new Round(IntStream.range(0, SHARDS)
+    private static List<Applier.Work> works() {
+        return IntStream.range(0, SHARDS)
                 .mapToObj(slot -> new Applier.Work(slot, new LogSource.Slice(WRITES, () -> page(slot)), Long.MAX_VALUE))
-                .toList());
+                .toList();
+    }
+
+    private long[] round(Get... gets) throws IOException {
+        Round round = new Round(works());
         Arrays.stream(gets).forEach(round::offer);
         return applier.apply(rig.state, round, false).positions();
     }

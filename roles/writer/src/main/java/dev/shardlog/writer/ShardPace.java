@@ -22,6 +22,9 @@ final class ShardPace {
     private static final Duration SEARCH_TARGET = Duration.ofSeconds(1);
     private static final long CALM_NS = Duration.ofSeconds(5).toNanos();
 
+    /** Once all is searchable, this calm is enough. A feed that was turned away has come back long before. */
+    private static final long CALM_WHEN_IDLE_NS = Duration.ofMillis(500).toNanos();
+
     /** A backlog that would take this long need not grow old to count. The log can be 30 times as fast as its replicas. */
     private static final Duration FLOOD = Duration.ofSeconds(3);
 
@@ -50,6 +53,7 @@ final class ShardPace {
 
     private boolean hasGuide;
     private boolean hasTextBacklog;
+    private boolean isShortOfRoom;
     private boolean lostCopy;
     private long mostTail = Long.MAX_VALUE;
     private boolean swamped;
@@ -86,7 +90,8 @@ final class ShardPace {
                 .toList();
         hasGuide = !counted.isEmpty();
         swamped &= hasGuide;
-        limited &= nowNs - neededLimitNs < CALM_NS;
+        boolean idle = hasGuide && median(counted, Progress::searchable).searchable() >= next;
+        limited &= nowNs - neededLimitNs < (idle ? CALM_WHEN_IDLE_NS : CALM_NS);
         if (hasGuide) {
             follow(median(counted, Progress::applied), median(counted, Progress::searchable), tail, next, nowNs);
         }
@@ -96,6 +101,7 @@ final class ShardPace {
     private void follow(Progress applier, Progress indexer, long tail, long next, long nowNs) {
         long searchable = indexer.searchable();
         hasTextBacklog = indexer.hasTextBacklog();
+        isShortOfRoom = indexer.isShortOfRoom();
         if (windows == null) {
             windows = new Windows(
                     new BacklogWindow(APPLY_TOLERATED, APPLY_TARGET, applier.applied(), nowNs),
@@ -111,6 +117,7 @@ final class ShardPace {
         swampedNs = wasSwamped ? swampedNs : nowNs;
         boolean flooded = swamped && applier.busy() && nowNs - swampedNs >= FLOOD_PROOF_NS;
         if (flooded
+                || isShortOfRoom
                 || windows.applied().isOverdue()
                 || (hasTextBacklog && windows.searchable().isOverdue())) {
             if (!limited) {
@@ -143,7 +150,8 @@ final class ShardPace {
     boolean admits(long next) {
         if (!isLimited()
                 || windows == null
-                || (windows.applied().admits(next)
+                || (!isShortOfRoom
+                        && windows.applied().admits(next)
                         && (!hasTextBacklog || windows.searchable().admits(next)))) {
             return true;
         }

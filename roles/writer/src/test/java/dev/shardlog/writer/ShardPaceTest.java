@@ -19,6 +19,7 @@ class ShardPaceTest {
         boolean answers = true;
         boolean getsLog = true;
         boolean hasText = true;
+        long roomForText = Long.MAX_VALUE / 2;
         long applied;
         long searchable;
 
@@ -52,10 +53,12 @@ class ShardPaceTest {
         replica.searchable =
                 Math.min(replica.applied, replica.searchable + replica.indexesPerSecond / STEPS_PER_SECOND);
         replica.applied = Math.min(tail, replica.applied + (busy ? replica.appliesPerSecond / STEPS_PER_SECOND : 0));
+        replica.applied = Math.min(replica.applied, replica.searchable + replica.roomForText);
+        boolean shortOfRoom = replica.applied - replica.searchable > replica.roomForText / 4 * 3;
         if (replica.answers) {
             pace.hear(
                     replica.name,
-                    new Progress(0, replica.applied, replica.searchable, busy, replica.hasText),
+                    new Progress(0, replica.applied, replica.searchable, busy, replica.hasText, shortOfRoom),
                     tail,
                     nowNs);
         }
@@ -82,6 +85,29 @@ class ShardPaceTest {
 
         assertThat(feed(3 * SPEED, 600)).isGreaterThan(SPEED * 95L / 100);
         assertThat(tail - first.searchable).isLessThan(3L * SPEED);
+    }
+
+    @Test
+    void aFloodOfTextStopsBeforeTheBufferIsFullSoThatPricesPass() {
+        for (Replica replica : replicas) {
+            replica.appliesPerSecond = 10 * SPEED;
+            replica.roomForText = SPEED * 4 / 5;
+        }
+        feed(2 * SPEED, 10);
+
+        for (int second = 0; second < 30; second++) {
+            assertThat(feed(2 * SPEED, 1)).isGreaterThan(SPEED * 85L / 100);
+            assertThat(tail - first.searchable).isLessThan(first.roomForText);
+            assertThat(pace.takeFromReserve(1)).isTrue();
+        }
+    }
+
+    @Test
+    void aLoadThatFollowsAFinishedFloodMeetsNoLimit() {
+        feed(3 * SPEED, 20);
+        feed(0, 1);
+
+        assertThat(pace.isLimited()).isFalse();
     }
 
     @Test

@@ -25,6 +25,9 @@ public final class Round {
     /** The worker idles between rounds, so a copy that is behind takes at least one in so many of the writes in hand. */
     private static final int BACKLOG_SHARE = 8;
 
+    /** About 8 ms of work. Writes are shown, and their shards read again, only when their round ends. */
+    private static final int LEAST_SHOWN_TOGETHER = 512;
+
     /** Keeps a flood of gets from stopping the writes. */
     private static final int WRITES_PER_GET = 4;
 
@@ -36,13 +39,20 @@ public final class Round {
     private final Map<Integer, Queue<Get>> ahead = new HashMap<>();
 
     private long[] positions = {};
+    private final boolean endsEarly;
     private long quota;
     private int writesInTurn;
     private int writesOutOfTurn;
     private boolean outOfTurn;
 
     public Round(List<Work> works) {
+        this(works, false);
+    }
+
+    /** @param endsEarly whether it leaves most of a backlog to the next rounds, even while no get waits */
+    public Round(List<Work> works, boolean endsEarly) {
         this.left = new ArrayList<>(works);
+        this.endsEarly = endsEarly;
     }
 
     /** Any thread may call. The round may end without answering it. */
@@ -85,7 +95,9 @@ public final class Round {
 
     /** Whether the rest of the present work has to wait for another round. */
     boolean hasUsedQuota() {
-        return outOfTurn ? writesOutOfTurn >= quota : writesInTurn >= quota && !ahead.isEmpty();
+        return outOfTurn
+                ? writesOutOfTurn >= quota
+                : writesInTurn >= quota && (!ahead.isEmpty() || (endsEarly && writesInTurn >= LEAST_SHOWN_TOGETHER));
     }
 
     /** Counts a write that has been applied, and returns whether a get may be answered now. */

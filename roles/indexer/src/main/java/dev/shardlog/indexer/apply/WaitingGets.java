@@ -88,7 +88,7 @@ public final class WaitingGets {
 
     /** A round that knows of these gets, and of those that come before {@link #endRound}. */
     public Round beginRound(List<Applier.Work> works) {
-        Round round = new Round(works);
+        Round round = new Round(works, true);
         offered.forEach(round::offer);
         running = round;
         return round;

@@ -280,6 +280,11 @@ public final class Replica implements LocalCopy {
         return full || shortOfHeap || pendingBytes >= mostPendingBytes();
     }
 
+    /** Whether pending text has taken three quarters of its room. */
+    public boolean isShortOfRoom() {
+        return pendingBytes > Math.min(mostPendingBytes(), memory.mostPendingBytes()) / 4 * 3;
+    }
+
     private long mostPendingBytes() {
         return (long) (duties.buffers() * bufferBytes);
     }
