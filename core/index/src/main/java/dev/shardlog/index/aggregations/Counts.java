@@ -61,36 +61,43 @@ final class Counts {
 
     /** Counts the documents that a shortcut knows, and hands on the others. */
     void add(int[] docs, int count, Shortcut shortcut, Matches.Listed others) throws IOException {
-        codes = ArrayUtil.growNoCopy(codes, BATCH);
+        int width = shortcut.width();
+codes = ArrayUtil.growNoCopy(codes, BATCH * width);
         unknown = ArrayUtil.growNoCopy(unknown, 2 * BATCH);
         int left = 0;
         for (int from = 0; from < count; from += BATCH) {
             int size = Math.min(BATCH, count - from);
             shortcut.codesOf(docs, from, size, codes);
-            left = addCodes(docs, from, size, left);
+            left = addCodes(docs, from, size * width, width, left);
             if (left >= (from + size < count ? BATCH : 1)) {
                 sum -= left;
                 others.accept(unknown, left);
                 left = 0;
             }
         }
-        sum += count;
-    }
+        sum += (long) count * width; }
 
     /** Returns how many documents are unknown, with those that were before. */
-    private int addCodes(int[] docs, int from, int size, int before) {
+    private int addCodes(int[] docs, int from, int size, int width, int before) {
         byte[] counts = withRoom();
         int[] batch = codes;
         int left = before;
-        for (int i = 0; i < size; i++) {
-            if (batch[i] == UNKNOWN) {
-                unknown[left++] = docs[from + i];
-            } else {
-                addOne(counts, batch[i]);
-            }
-        }
-        return left;
-    }
+for (int i = 0; i < size; i++) {
+ i = sparse ? i : addPlain(counts, batch, i, size);
+ if (i < size && batch[i] == UNKNOWN) { unknown[left++] = docs[from + i / width]; } else if (i < size) { addOne(counts, batch[i]); }
+}
+return left; }
+
+/** Stops at a code that is unknown or would carry. A loop that calls nothing is compiled far better. */
+private static int addPlain(byte[] counts, int[] codes, int from, int to) {
+ for (int i = from; i < to; i++) {
+  int code = codes[i];
+  int count = counts[code] + 1;
+  if (code == UNKNOWN || count == 0) { return i; }
+  counts[code] = (byte) count;
+ }
+ return to;
+}
 
     private void addOne(byte[] counts, int code) {
         if (sparse) {

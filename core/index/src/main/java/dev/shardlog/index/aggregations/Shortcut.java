@@ -13,7 +13,12 @@ interface Shortcut {
     /** The code of bucket 0. The others follow. */
     int FIRST = 2;
 
-    /** Gives the codes of some rising documents. */
+    int MOST_WIDTH = 16;
+
+/** How many codes it gives for each document. At most one of them is unknown, and then the others are in no bucket. */
+default int width() { return 1; }
+
+/** Gives the codes of some rising documents. */
     void codesOf(int[] docs, int from, int count, int[] codes);
 
     /** Hears of the buckets of some documents that it did not know. */

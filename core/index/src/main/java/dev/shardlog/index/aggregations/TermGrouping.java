@@ -49,9 +49,8 @@ record TermGrouping(
     @Override
     public @Nullable Shortcut shortcut(SearchedSegment segment, ColumnReader values) throws IOException {
         Column column = values.column();
-        return column.isPlain() && column.changed().count() == 0
-                ? new TermShortcut(segment, dictionary, column.builtTerms())
-                : null;
+        if (column.changed().count() > 0) { return null; }
+return column.isPlain() ? new TermShortcut(segment, dictionary, column.builtTerms()) : SeveralTermsShortcut.of(segment, dictionary, column);
     }
 
     private int learn(ColumnReader terms, int number, AtomicIntegerArray built, IntIntHashMap others)

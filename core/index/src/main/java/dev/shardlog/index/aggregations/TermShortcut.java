@@ -11,7 +11,7 @@ import java.lang.invoke.VarHandle;
  */
 final class TermShortcut implements Shortcut {
     /** Up to this many terms, a code takes two bytes. */
-    private static final int FEW_TERMS = 60_000;
+    static final int FEW_TERMS = 60_000;
 
     private record CacheKey(Object numbering, boolean wide) {}
 

@@ -27,11 +27,15 @@ public final class Column {
 
     /** What even a column with no values takes. */
     private static final int LEAST_BYTES = 1024;
+/** A smaller column is a few lines of memory. */
+private static final int LEAST_WITH_HOT_RANGES = 256;
 
     private final BuiltValues built;
     private final int builtTerms;
     private final Bounds bounds;
     private final LongConsumer fileReads;
+/** Null unless it is large and on the heap. */
+private final @Nullable HotRanges hot;
 
     /** Null if the values stay in the files. */
     private volatile @Nullable Cells cells;
@@ -58,7 +62,7 @@ public final class Column {
         this.builtTerms = built.termCount();
         this.cells = loaded;
         this.bounds = new Bounds(maxDoc, loaded.bytes() < maxDoc / SPARSE);
-        this.fileReads = documents -> {};
+        this.fileReads = documents -> {}; this.hot = loaded.isPlain() && maxDoc >= LEAST_WITH_HOT_RANGES ? new HotRanges() : null;
         loaded.forEach(bounds::add);
     }
 
@@ -71,11 +75,11 @@ public final class Column {
         this.built = built;
         this.builtTerms = built.termCount();
         this.bounds = Bounds.UNKNOWN;
-        this.fileReads = fileReads;
+        this.fileReads = fileReads; this.hot = null;
     }
 
     public long bytes() {
-        return loadedCells().bytes() + bounds.bytes();
+        return loadedCells().bytes() + bounds.bytes() + (hot == null ? 0 : (long) HotRanges.MOST * segment().maxDoc() / Byte.SIZE);
     }
 
     /** With all that changes have added. For the thread that changes it. */
@@ -98,7 +102,10 @@ public final class Column {
         return loaded != null && loaded.isPlain();
     }
 
-    public boolean hasTerms() {
+    /** A number of values that few documents exceed. It is 0 unless the column is on the heap, with a cell for every document. */
+public int usualMostValues() { Cells loaded = cells; return loaded == null ? 0 : loaded.usualMostValues(); }
+
+public boolean hasTerms() {
         return built.form() == BuiltValues.Form.TERMS;
     }
 
@@ -138,7 +145,9 @@ public final class Column {
         return cells;
     }
 
-    Cells loadedCells() {
+    @Nullable HotRanges hotRanges() { return hot; }
+
+Cells loadedCells() {
         return requireNonNull(cells);
     }
 
@@ -181,6 +190,12 @@ public final class Column {
 
     /** The old values must be in the chain by now. */
     void write(int[] docs, long[][] values) throws IOException {
+if (hot != null) { hot.beginWrite(docs, values); }
+writeCells(docs, values);
+if (hot != null) { hot.endWrite(); }
+}
+
+private void writeCells(int[] docs, long[][] values) throws IOException {
         changed = DocSet.grow(changed, docs, segment().maxDoc());
         Cells old = loadedCells();
         int done = 0;

@@ -1,5 +1,6 @@
 package dev.shardlog.index.columns;
 
+import org.apache.lucene.util.FixedBitSet;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -54,7 +55,13 @@ public final class ColumnReader {
     public int select(int[] docs, int count, Ranges ranges) throws IOException {
         Sketch sketch = count < WORTH_A_SKETCH ? null : sketch();
         long[] tos = ranges.tos();
-        int left = sketch == null ? count : sketch.narrow(docs, count, ranges.froms()[0], tos[tos.length - 1]);
+if (sketch != null && tos.length == 1) {
+ return sketch.select(docs, count, ranges.froms()[0], tos[0], (unsure, size) -> selectByValues(unsure, size, ranges));
+}
+return selectByValues(docs, sketch == null ? count : sketch.narrow(docs, count, ranges.froms()[0], tos[tos.length - 1]), ranges);
+}
+
+private int selectByValues(int[] docs, int left, Ranges ranges) throws IOException {
         int[] kept = {0};
         read(docs, left, entries -> kept[0] = ranges.select(entries, docs, kept[0]));
         return kept[0];
@@ -106,7 +113,31 @@ public final class ColumnReader {
             return false;
         }
         cells.retain(words, base, count, ranges.froms()[0], ranges.tos()[0]);
-        for (OldValues patch : undo.afterReading().reversed()) {
+        putBack(words, before, base, count, ranges);
+return true;
+}
+
+/**
+ * The documents that have a value in some ranges by now, if those are {@linkplain HotRanges hot}. A copy needs {@link #putBack}.
+ *
+ * @param documents how many the caller will otherwise check
+ */
+public @Nullable FixedBitSet hotBits(Ranges ranges, int documents) {
+ HotRanges hot = ranges.froms().length == 1 ? column.hotRanges() : null;
+ FixedBitSet bits = hot == null ? null : hot.bitsOf(ranges.froms()[0], ranges.tos()[0]);
+ if (hot != null && bits == null) { hot.note(column, ranges.froms()[0], ranges.tos()[0], documents); }
+ return bits;
+}
+
+/**
+ * Corrects the bits of the documents that have changed since its view. Call it after they have been read.
+ *
+ * @param before those that may be set; null for all
+ */
+public void putBack(long[] words, long @Nullable [] before, int base, int count, Ranges ranges) {
+List<OldValues> patches = undo.afterReading();
+for (int place = patches.size() - 1; place >= 0; place--) {
+OldValues patch = patches.get(place);
             int[] changed = patch.docs();
             for (int i = DocSet.seek(changed, 0, changed.length, base);
                     i < changed.length && (changed[i] - base) / Long.SIZE < count;
@@ -115,11 +146,7 @@ public final class ColumnReader {
                 long bit = 1L << changed[i];
                 boolean matches = Arrays.stream((long[]) requireNonNull(patch.values()[i]))
                         .anyMatch(value -> ranges.covers(value, value));
-                words[word] = (words[word] & ~bit) | (matches ? before[word] & bit : 0);
-            }
-        }
-        return true;
-    }
+                words[word] = (words[word] & ~bit) | (!matches ? 0 : before == null ? bit : before[word] & bit); } } }
 
     /** Returns the same entries, or others that it has borrowed in exchange. */
     private static Entries putBack(OldValues patch, int[] docs, int from, int to, Entries entries) {

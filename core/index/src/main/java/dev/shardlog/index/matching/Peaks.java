@@ -55,7 +55,14 @@ record Peaks(DocSet.Listed docs, long usual, long all, int mostFrequency, byte[]
         return new Peaks(peaks, usual, all, postings.mostFrequency(), norms);
     }
 
-    private static long lowered(long leastNorms, int kind) {
+    /** For a term that is too rare to have any. */
+static Peaks ofFew(int[] frequencies, int mostFrequency, byte[] norms) {
+ long all = -1;
+ for (int i = 0; i < norms.length; i++) { all = lowered(all, NORMS * (Math.min(frequencies[i], FREQUENCIES) - 1) + Byte.toUnsignedInt(norms[i])); }
+ return new Peaks(DocSet.Listed.EMPTY, all, all, mostFrequency, norms);
+}
+
+private static long lowered(long leastNorms, int kind) {
         long excess = normOf(leastNorms, kind / NORMS) - Math.min(kind % NORMS, UNUSED - 1L);
         return leastNorms - (Math.max(0, excess) << (Byte.SIZE * (kind / NORMS)));
     }

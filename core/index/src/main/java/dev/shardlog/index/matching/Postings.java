@@ -21,7 +21,7 @@ public final class Postings {
     private static final int OBJECT_BYTES = 160;
 
     private static final int[] NONE = new int[0];
-    private static final Postings ABSENT = new Postings(DocSet.Listed.EMPTY, NONE, NONE, 1);
+    static final Postings ABSENT = new Postings(DocSet.Listed.EMPTY, NONE, NONE, 1);
 
     private final DocSet docs;
     private final int[] repeated;
@@ -68,11 +68,21 @@ public final class Postings {
                 : new Postings(docs, NONE, NONE, 1);
     }
 
-    public DocSet docs() {
+    /** With the frequency and the norm of each of a few documents. */
+static Postings ofFew(int[] docs, int[] frequencies, byte[] norms) {
+ int most = 1;
+ for (int frequency : frequencies) { most = Math.max(most, frequency); }
+ // A frequency of 1 does no harm among the repeats.
+ Postings postings = new Postings(new DocSet.Listed(docs), most > 1 ? docs : NONE, most > 1 ? frequencies : NONE, most);
+ postings.peaks = Peaks.ofFew(frequencies, most, norms);
+ return postings;
+}
+
+public DocSet docs() {
         return docs;
     }
 
-    /** The documents that have it more than once, which are few for most terms. */
+    /** At least the documents that have it more than once, which are few for most terms. */
     public int[] repeated() {
         return repeated;
     }

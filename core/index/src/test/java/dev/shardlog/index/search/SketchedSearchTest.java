@@ -96,7 +96,10 @@ class SketchedSearchTest {
     }
 
     /** @param lot lets a search choose a share of the items */
-    private record Item(String id, int lot, String brand, Long price) {}
+    private record Item(String id, int lot, String brand, Long price) {
+/** None to six, and now and then more than a shortcut has room for. */
+List<String> tags() { return new SplittableRandom(id.hashCode()).ints(lot % 50 == 0 ? 20 : lot % 7, 0, 40).distinct().mapToObj(tag -> "t" + tag).toList(); }
+}
 
     private static final class Partition {
         final LiveColumns columns = new LiveColumns(Long.MAX_VALUE);
@@ -138,7 +141,8 @@ class SketchedSearchTest {
             if (item.brand() != null) {
                 fields.add(new SortedSetDocValuesField(Schema.scoped("shop", "brand"), new BytesRef(item.brand())));
             }
-            if (item.price() != null) {
+            item.tags().forEach(tag -> fields.add(new SortedSetDocValuesField(Schema.scoped("shop", "tags"), new BytesRef(tag))));
+if (item.price() != null) {
                 fields.add(new SortedNumericDocValuesField(PRICE, item.price()));
             }
             return fields;
@@ -179,7 +183,8 @@ class SketchedSearchTest {
             partitions.add(new Partition(items));
         }
 
-        try (ExecutorService others = Executors.newCachedThreadPool()) {
+        long[] usual = endsOf(prices, random);
+try (ExecutorService others = Executors.newCachedThreadPool()) {
             Finder finder = new Finder(new SegmentWorkers(others, 2, 1), 1 << 30);
             for (int i = 0; i < SEARCHES; i++) {
                 List<View> views =
@@ -193,6 +198,7 @@ class SketchedSearchTest {
                 Future<?> writes = others.submit(() -> partitions.get(1).reprice(prices, its));
 
                 check(finder, views, items, prices, random);
+checkHotRange(finder, views, items, usual);
 
                 writes.get();
                 views.forEach(View::close);
@@ -200,14 +206,22 @@ class SketchedSearchTest {
         }
     }
 
-    private static void check(Finder finder, List<View> views, List<Item> items, Prices prices, RandomGenerator random)
+    private static long[] endsOf(Prices prices, RandomGenerator random) {
+return Stream.generate(() -> prices.draw(random)).flatMap(Stream::ofNullable).limit(2).mapToLong(price -> price).sorted().toArray();
+}
+
+/** Searches that repeat a range soon get bits for it, which the changes since have to keep right. */
+private static void checkHotRange(Finder finder, List<View> views, List<Item> items, long[] ends) throws IOException {
+Search search = Search.counting(List.of(new Search.Scope("shop", new NumberRange("price", Query.Access.COLUMN, ends[0], ends[1]), null, List.of())));
+for (int again = 0; again < 3; again++) {
+assertThat(finder.search(views, search, null, new Budget(new SearchMemory(1 << 30).reserve(), 1 << 30)).parts().getFirst().total())
+ .isEqualTo(items.stream().filter(item -> item.price() != null && item.price() >= ends[0] && item.price() <= ends[1]).count());
+}
+}
+
+private static void check(Finder finder, List<View> views, List<Item> items, Prices prices, RandomGenerator random)
             throws IOException {
-        long[] ends = Stream.generate(() -> prices.draw(random))
-                .flatMap(Stream::ofNullable)
-                .limit(2)
-                .mapToLong(price -> price)
-                .sorted()
-                .toArray();
+        long[] ends = endsOf(prices, random);
         int lots = LOTS >> random.nextInt(6);
         boolean byPrice = random.nextInt(3) == 0;
         Query query = byPrice
@@ -235,10 +249,7 @@ class SketchedSearchTest {
                                 TOP,
                                 1,
                                 List.of(commonest),
-                                TOP,
-                                TOP,
-                                null,
-                                List.of()))
+                                TOP, TOP, null, List.of()), new TermsAggregation(new SearchColumn("tags", FieldType.KEYWORD), null, TOP, 1, List.of(commonest), TOP, TOP, null, List.of()))
                 .map(shape -> new Aggregation("a", shape, List.of()))
                 .toList();
         Search search = new Search(
@@ -256,7 +267,8 @@ class SketchedSearchTest {
         assertThat(found.total()).isEqualTo(matches.size());
         assertThat(found.best().stream().map(hit -> hit.document().id())).isEqualTo(firstOf(matches, order));
         checkSteps((Buckets) found.aggregations().get(0), matches, prices);
-        checkBrands((Buckets) found.aggregations().get(1), matches);
+        checkTerms((Buckets) found.aggregations().get(1), matches.stream().flatMap(item -> Stream.ofNullable(item.brand())));
+checkTerms((Buckets) found.aggregations().get(2), matches.stream().flatMap(item -> item.tags().stream()));
     }
 
     private static List<String> firstOf(List<Item> matches, SortOrder order) {
@@ -279,10 +291,8 @@ class SketchedSearchTest {
                 .isEqualTo(expected);
     }
 
-    private static void checkBrands(Buckets found, List<Item> matches) {
-        Map<String, Long> all = matches.stream()
-                .flatMap(item -> Stream.ofNullable(item.brand()))
-                .collect(groupingBy(brand -> brand, counting()));
+    private static void checkTerms(Buckets found, Stream<String> terms) {
+        Map<String, Long> all = terms.collect(groupingBy(brand -> brand, counting()));
         List<Bucket> expected = all.entrySet().stream()
                 .map(brand -> new Bucket(Key.of(brand.getKey()), brand.getValue(), List.of()))
                 .sorted(Comparator.comparingLong(Bucket::documents).reversed().thenComparing(Bucket::key))
