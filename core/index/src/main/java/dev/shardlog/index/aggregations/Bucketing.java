@@ -51,7 +51,8 @@ record Bucketing(
                 () -> new Counts(grouping, docs.count(), aggregator.budget),
                 (part, counts) -> count(part, counts, docs.count() >= FEW));
 
-        shares.subList(1, shares.size()).forEach(shares.getFirst()::absorb);
+        shares.forEach(Counts::finish);
+shares.subList(1, shares.size()).forEach(shares.getFirst()::absorb);
         return shares.getFirst();
     }
 

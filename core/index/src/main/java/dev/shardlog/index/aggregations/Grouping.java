@@ -27,7 +27,10 @@ interface Grouping {
 
     Key keyOf(int bucket);
 
-    /** Whether several threads may use it at once. */
+    /** A bucket with a lower one has a lower key. It is far quicker to read than the key. */
+default int prefixOf(int bucket) { return 0; }
+
+/** Whether several threads may use it at once. */
     default boolean isShared() {
         return false;
     }

@@ -9,7 +9,7 @@ import java.util.Arrays;
  *
  * @param byGrade 0 until a grade is met, and then its code plus 1. It serves all segments with the same scale
  */
-record StepShortcut(NumberGrouping steps, Sketch sketch, char[] byGrade) implements Shortcut {
+record StepShortcut(NumberGrouping steps, Sketch sketch, char[] byGrade) implements Shortcut.Single {
     @Override
     public void codesOf(int[] docs, int from, int count, int[] codes) {
         sketch.read(docs, from, count, codes);

@@ -1,5 +1,8 @@
 package dev.shardlog.index.aggregations;
 
+import org.apache.lucene.util.BytesRef;
+import dev.shardlog.index.postings.TermOrder;
+import static java.util.Objects.requireNonNull;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.query.model.Key;
@@ -53,7 +56,8 @@ public final class TermDictionaries {
         private final Numbering numbering = new Numbering(serials.incrementAndGet());
         private final Map<Key, Integer> ids = new ConcurrentHashMap<>();
         private volatile Key[] keys = new Key[1];
-        private volatile int size;
+        private volatile int[] prefixes = new int[1];
+private volatile int size;
 
         /** Stands for it in the keys of a cache, without keeping it. */
         Object numbering() {
@@ -66,10 +70,13 @@ public final class TermDictionaries {
 
         Key keyOf(int id) {
             // Reading the size orders this after the term's arrival, however its number got here.
-            return keys[Objects.checkIndex(id, size)];
+            int known = Objects.checkIndex(id, size); return keys[known];
         }
 
-        /** @param budget pays for a new term, so that one search cannot fill the heap */
+        /** Its first four bytes, in their order. */
+int prefixOf(int id) { int known = Objects.checkIndex(id, size); return prefixes[known]; }
+
+/** @param budget pays for a new term, so that one search cannot fill the heap */
         int idOf(Key key, Budget budget) {
             Integer known = ids.get(key);
             if (known != null) {
@@ -86,6 +93,9 @@ public final class TermDictionaries {
                 Key[] grown = ArrayUtil.grow(keys, id + 1);
                 grown[id] = key;
                 keys = grown;
+int[] starts = ArrayUtil.grow(prefixes, id + 1);
+starts[id] = (int) (TermOrder.keyOf(new BytesRef(requireNonNull(key.term()))) >> Integer.SIZE);
+prefixes = starts;
                 size = id + 1;
                 return id;
             });

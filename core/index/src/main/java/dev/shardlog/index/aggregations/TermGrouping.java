@@ -79,6 +79,9 @@ return column.isPlain() ? new TermShortcut(segment, dictionary, column.builtTerm
     }
 
     @Override
+public int prefixOf(int bucket) { return dictionary.prefixOf(bucket); }
+
+@Override
     public boolean isShared() {
         return true;
     }

@@ -9,7 +9,7 @@ import java.lang.invoke.VarHandle;
  * Remembers each document's bucket, for a keyword that has not changed and has at most one term in a document. Searches fill it
  * in as they go, so none waits for all of it. Any that race write the same codes.
  */
-final class TermShortcut implements Shortcut {
+final class TermShortcut implements Shortcut.Single {
     /** Up to this many terms, a code takes two bytes. */
     static final int FEW_TERMS = 60_000;
 

@@ -1,5 +1,6 @@
 package dev.shardlog.index.aggregations;
 
+import dev.shardlog.query.aggregations.BucketOrder;
 import dev.shardlog.index.aggregations.Bucketing.Chosen;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.aggregations.Aggregation;
@@ -53,7 +54,7 @@ final class TermsAggregator {
                 || wanted >= Math.min(counts.sum(), source.grouping().size())) {
             shown.forEach(offer);
         } else {
-            counts.forCommonest(wanted + 1, offer);
+            counts.forCommonest(wanted + 1, terms.order().stream().noneMatch(level -> level.by() == BucketOrder.By.KEY && level.descending()), offer);
             if (worstFirst.size() <= wanted && terms.minDocuments() == 0) {
                 worstFirst.clear();
                 shown.forEach(offer);

@@ -25,7 +25,10 @@ public final class SegmentColumns {
     /** The heap that its columns took when it left its partition; negative until then. */
     volatile long droppedBytes = -1;
 
-    private FixedBitSet live;
+    /** See {@link #attachment}. */
+private volatile @Nullable Object attachment;
+
+private FixedBitSet live;
     private boolean liveIsShown;
     private int liveCount;
 
@@ -47,7 +50,12 @@ public final class SegmentColumns {
         this.live = new FixedBitSet(reader.maxDoc());
     }
 
-    /** The segment as it was built. */
+    /** What searches have last attached to it, to spare themselves a lookup. Any thread may call. */
+public @Nullable Object attachment() { return attachment; }
+
+public void attach(Object next) { attachment = next; }
+
+/** The segment as it was built. */
     public LeafReader reader() {
         return reader;
     }

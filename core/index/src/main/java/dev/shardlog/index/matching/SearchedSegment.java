@@ -74,7 +74,7 @@ private @Nullable Known lastWithTerms;
         this.leaf = leaf;
         this.place = place;
         this.cache = cache;
-        this.slot = cache.slotOf(leaf.segment().reader());
+        this.slot = cache.slotOf(leaf.segment());
     }
 
     public View.Leaf leaf() {

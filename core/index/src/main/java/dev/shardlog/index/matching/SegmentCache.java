@@ -1,5 +1,6 @@
 package dev.shardlog.index.matching;
 
+import dev.shardlog.index.columns.SegmentColumns;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -53,12 +54,11 @@ public final class SegmentCache {
     private Iterator<Row> nextRows = Collections.emptyIterator();
 
     /** One segment's place in every row. Another segment gets its number only when it has been emptied. */
-    static final class Slot {
-        private final int number;
+    static final class Slot { private final SegmentCache cache; private final int number;
         private final Set<Row> filled = ConcurrentHashMap.newKeySet();
         private volatile boolean closed;
 
-        private Slot(int number) {
+        private Slot(SegmentCache cache, int number) { this.cache = cache;
             this.number = number;
         }
     }
@@ -184,7 +184,14 @@ public final class SegmentCache {
         return bytes.get();
     }
 
-    Slot slotOf(LeafReader segment) {
+    Slot slotOf(SegmentColumns segment) {
+ if (segment.attachment() instanceof Slot known && known.cache.equals(this)) { return known; }
+ Slot slot = slotOf(segment.reader());
+ segment.attach(slot);
+ return slot;
+}
+
+private Slot slotOf(LeafReader segment) {
         IndexReader.CacheHelper core = segment.getCoreCacheHelper();
         Slot known = slots.get(core.getKey());
         return known != null
@@ -194,7 +201,7 @@ public final class SegmentCache {
                     synchronized (takenSlots) {
                         int free = takenSlots.nextClearBit(0);
                         takenSlots.set(free);
-                        return new Slot(free);
+                        return new Slot(this, free);
                     }
                 });
     }

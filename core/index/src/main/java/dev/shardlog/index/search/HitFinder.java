@@ -66,10 +66,12 @@ final class HitFinder {
         Clause query = translator.translate(scope.query(), search.page().scored());
         Clause postFilter = scope.postFilter() == null ? null : translator.translate(scope.postFilter(), false);
         Sorting sorting = translator.sorting(scope.sortFilters());
-        List<Sweep> shares = workers.run(
-                segments,
-                likelyWork(query),
-                () -> new Sweep(sorting, wanted, query, postFilter, budget),
+        long documents = 0;
+for (SearchedSegment segment : segments) { documents += segment.maxDoc(); }
+Matcher sample = documents * weightOf(Matcher.Effort.LUCENE) < 2L * workers.documentsPerThread() ? null : query.open(segments.getFirst());
+// A sweep opens each segment once, so it can have the sample.
+Clause opened = segment -> sample != null && segment.equals(segments.getFirst()) ? sample : query.open(segment);
+List<Sweep> shares = workers.run( segments, likelyWork(sample, documents), () -> new Sweep(sorting, wanted, opened, postFilter, budget),
                 (segment, sweep) -> sweep.run(segment));
         Sweep all = shares.getFirst();
         shares.subList(1, shares.size()).forEach(all::absorb);
@@ -83,11 +85,7 @@ final class HitFinder {
     }
 
     /** Judges by the largest segment. Asking each would cost a small search as much as running it. */
-    private long likelyWork(Clause query) throws IOException {
-        long documents = segments.stream().mapToLong(SearchedSegment::maxDoc).sum();
-        Matcher sample = documents * weightOf(Matcher.Effort.LUCENE) < 2L * workers.documentsPerThread()
-                ? null
-                : query.open(segments.getFirst());
+    private long likelyWork(@Nullable Matcher sample, long documents) throws IOException {
         return sample == null
                 ? 0
                 : sample.cost(Long.MAX_VALUE) * documents / segments.getFirst().maxDoc() * weightOf(sample.effort());
