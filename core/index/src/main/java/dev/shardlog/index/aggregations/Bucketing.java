@@ -52,7 +52,7 @@ record Bucketing(
                 (part, counts) -> count(part, counts, docs.count() >= FEW));
 
         shares.forEach(Counts::finish);
-shares.subList(1, shares.size()).forEach(shares.getFirst()::absorb);
+        shares.subList(1, shares.size()).forEach(shares.getFirst()::absorb);
         return shares.getFirst();
     }
 

@@ -24,7 +24,7 @@ final class Counts {
     private static final int BUCKETS_PER_DOCUMENT = 128;
     private static final int MAPPED_BYTES = 32;
     private static final int BATCH = 512;
-private static final int MOST_TALLIED = 4096;
+    private static final int MOST_TALLIED = 4096;
     private static final int CARRY = 1 << Byte.SIZE;
     private static final long EACH_BYTE = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
@@ -40,9 +40,9 @@ private static final int MOST_TALLIED = 4096;
     private final IntIntHashMap mapped = new IntIntHashMap();
     private byte[] low = new byte[0];
     /** Whole counts of few buckets, which need no check for a carry. */
-private int[] tally = new int[0];
+    private int[] tally = new int[0];
 
-private int[] codes = new int[0];
+    private int[] codes = new int[0];
     private int[] unknown = new int[0];
 
     /** With the documents that a shortcut has found in no bucket. */
@@ -63,94 +63,106 @@ private int[] codes = new int[0];
         sum += grouped.size;
     }
 
-/** Counts the documents that a shortcut knows, and hands on the others. Nothing may be read until {@link #finish}. */
-void add(int[] docs, int count, Shortcut shortcut, Matches.Listed others) throws IOException {
- unknown = ArrayUtil.growNoCopy(unknown, 2 * BATCH);
- int left = 0;
- for (int from = 0; from < count; from += BATCH) {
-  int size = Math.min(BATCH, count - from);
-  switch (shortcut) {
-   case Shortcut.Single single -> {
-    codes = ArrayUtil.growNoCopy(codes, BATCH);
-    single.codesOf(docs, from, size, codes);
-    left = !sparse && grouping.size() <= MOST_TALLIED ? tallyCodes(docs, from, size, left) : addCodes(docs, from, size, left);
-   }
-   case SeveralTermsShortcut several -> {
-    left = several.read(docs, from, size, unknown, left);
-    several.count(tallyWithRoom());
-   }
-  }
-  if (left >= (from + size < count ? BATCH : 1)) {
-   others.accept(unknown, left);
-   left = 0;
-  }
- }
-}
+    /** Counts the documents that a shortcut knows, and hands on the others. Nothing may be read until {@link #finish}. */
+    void add(int[] docs, int count, Shortcut shortcut, Matches.Listed others) throws IOException {
+        unknown = ArrayUtil.growNoCopy(unknown, 2 * BATCH);
+        int left = 0;
+        for (int from = 0; from < count; from += BATCH) {
+            int size = Math.min(BATCH, count - from);
+            switch (shortcut) {
+                case Shortcut.Single single -> {
+                    codes = ArrayUtil.growNoCopy(codes, BATCH);
+                    single.codesOf(docs, from, size, codes);
+                    left = !sparse && grouping.size() <= MOST_TALLIED
+                            ? tallyCodes(docs, from, size, left)
+                            : addCodes(docs, from, size, left);
+                }
+                case SeveralTermsShortcut several -> {
+                    left = several.read(docs, from, size, unknown, left);
+                    several.count(tallyWithRoom());
+                }
+            }
+            if (left >= (from + size < count ? BATCH : 1)) {
+                others.accept(unknown, left);
+                left = 0;
+            }
+        }
+    }
 
-/** Returns how many documents are unknown, with those that were before. */
-private int tallyCodes(int[] docs, int from, int size, int before) {
- int[] counts = tallyWithRoom();
- int[] batch = codes;
- for (int i = 0; i < size; i++) { counts[batch[i]]++; }
- int left = before;
- for (int i = 0, end = before + counts[UNKNOWN]; left < end; i++) {
-  unknown[left] = docs[from + i];
-  left += batch[i] == UNKNOWN ? 1 : 0;
- }
- counts[UNKNOWN] = 0;
- return left;
-}
+    /** Returns how many documents are unknown, with those that were before. */
+    private int tallyCodes(int[] docs, int from, int size, int before) {
+        int[] counts = tallyWithRoom();
+        int[] batch = codes;
+        for (int i = 0; i < size; i++) {
+            counts[batch[i]]++;
+        }
+        int left = before;
+        for (int i = 0, end = before + counts[UNKNOWN]; left < end; i++) {
+            unknown[left] = docs[from + i];
+            left += batch[i] == UNKNOWN ? 1 : 0;
+        }
+        counts[UNKNOWN] = 0;
+        return left;
+    }
 
-/** The same in bytes. */
-private int addCodes(int[] docs, int from, int size, int before) {
- byte[] counts = withRoom();
- int[] batch = codes;
- int left = before;
- for (int i = 0; i < size; i++) {
-  i = sparse ? i : addPlain(counts, batch, i, size);
-  if (i < size && batch[i] == UNKNOWN) { unknown[left++] = docs[from + i]; } else if (i < size) { addOne(counts, batch[i]); }
- }
- sum += size - (left - before);
- return left;
-}
+    /** The same in bytes. */
+    private int addCodes(int[] docs, int from, int size, int before) {
+        byte[] counts = withRoom();
+        int[] batch = codes;
+        int left = before;
+        for (int i = 0; i < size; i++) {
+            i = sparse ? i : addPlain(counts, batch, i, size);
+            if (i < size && batch[i] == UNKNOWN) {
+                unknown[left++] = docs[from + i];
+            } else if (i < size) {
+                addOne(counts, batch[i]);
+            }
+        }
+        sum += size - (left - before);
+        return left;
+    }
 
-/** Stops at a code that would carry, as the unknown one always would. A loop that calls nothing is compiled far better. */
-private static int addPlain(byte[] counts, int[] codes, int from, int to) {
- counts[UNKNOWN] = -1;
- for (int i = from; i < to; i++) {
-  int count = counts[codes[i]] + 1;
-  if (count == 0) { return i; }
-  counts[codes[i]] = (byte) count;
- }
- return to;
-}
+    /** Stops at a code that would carry, as the unknown one always would. A loop that calls nothing is compiled far better. */
+    private static int addPlain(byte[] counts, int[] codes, int from, int to) {
+        counts[UNKNOWN] = -1;
+        for (int i = from; i < to; i++) {
+            int count = counts[codes[i]] + 1;
+            if (count == 0) {
+                return i;
+            }
+            counts[codes[i]] = (byte) count;
+        }
+        return to;
+    }
 
-private int[] tallyWithRoom() {
- int size = FIRST + grouping.size();
- if (tally.length < size) {
-  int length = size + tally.length / 4;
-  budget.hold((long) Integer.BYTES * (length - tally.length));
-  tally = Arrays.copyOf(tally, length);
- }
- return tally;
-}
+    private int[] tallyWithRoom() {
+        int size = FIRST + grouping.size();
+        if (tally.length < size) {
+            int length = size + tally.length / 4;
+            budget.hold((long) Integer.BYTES * (length - tally.length));
+            tally = Arrays.copyOf(tally, length);
+        }
+        return tally;
+    }
 
-/** Call it after the last document. */
-void finish() {
- for (int code = FIRST; code < tally.length; code++) {
-  if (tally[code] > 0) {
-   sum += tally[code];
-   addMany(code, tally[code]);
-  }
- }
- tally = new int[0];
-}
+    /** Call it after the last document. */
+    void finish() {
+        for (int code = FIRST; code < tally.length; code++) {
+            if (tally[code] > 0) {
+                sum += tally[code];
+                addMany(code, tally[code]);
+            }
+        }
+        tally = new int[0];
+    }
 
-private void addMany(int code, int more) {
- int both = more + lowOf(code);
- if (!sparse) { (code < low.length ? low : withRoom())[code] = (byte) both; }
- map(code, both - lowOf(code));
-}
+    private void addMany(int code, int more) {
+        int both = more + lowOf(code);
+        if (!sparse) {
+            (code < low.length ? low : withRoom())[code] = (byte) both;
+        }
+        map(code, both - lowOf(code));
+    }
 
     private void addOne(byte[] counts, int code) {
         if (sparse) {
@@ -178,8 +190,11 @@ private void addMany(int code, int more) {
 
     void absorb(Counts other) {
         sum += other.sum();
-other.forEach((bucket, count) -> { addMany(FIRST + bucket, count); return 1; });
-}
+        other.forEach((bucket, count) -> {
+            addMany(FIRST + bucket, count);
+            return 1;
+        });
+    }
 
     /** Empties the other buckets. */
     void retain(IntPredicate wanted) {
@@ -244,31 +259,35 @@ other.forEach((bucket, count) -> { addMany(FIRST + bucket, count); return 1; });
         return counts.length;
     }
 
-/**
- * Visits the few that have the most documents, and those that tie with the last of them.
- *
- * @param byKey whether the least keys win a tie, so that it may leave out others
- */
-void forCommonest(int few, boolean byKey, Visitor visitor) {
- LongHeap greatest = new LongHeap(few);
- IntArrayList candidates = new IntArrayList();
- forEach((bucket, count) -> {
-  greatest.insertWithOverflow(count);
-  candidates.add(bucket);
-  return greatest.size() < few ? 1 : (int) greatest.top();
- });
- // Among few documents, hundreds of terms may tie, and each one's key is several waits for memory.
- LongHeap best = new LongHeap(few);
- long[] ranks = new long[candidates.size()];
- for (int i = 0; i < ranks.length; i++) {
-  int count = of(candidates.get(i));
-  if (count >= greatest.top()) {
-   ranks[i] = ((long) count << Integer.SIZE) + Integer.MAX_VALUE - (byKey ? grouping.prefixOf(candidates.get(i)) : 0);
-   best.insertWithOverflow(ranks[i]);
-  }
- }
- for (int i = 0; i < ranks.length; i++) {
-  if (ranks[i] >= best.top()) { var _ = visitor.visit(candidates.get(i), (int) (ranks[i] >>> Integer.SIZE)); }
- }
-}
+    /**
+     * Visits the few that have the most documents, and those that tie with the last of them.
+     *
+     * @param byKey whether the least keys win a tie, so that it may leave out others
+     */
+    void forCommonest(int few, boolean byKey, Visitor visitor) {
+        LongHeap greatest = new LongHeap(few);
+        IntArrayList candidates = new IntArrayList();
+        forEach((bucket, count) -> {
+            greatest.insertWithOverflow(count);
+            candidates.add(bucket);
+            return greatest.size() < few ? 1 : (int) greatest.top();
+        });
+        // Among few documents, hundreds of terms may tie, and each one's key is several waits for memory.
+        LongHeap best = new LongHeap(few);
+        long[] ranks = new long[candidates.size()];
+        for (int i = 0; i < ranks.length; i++) {
+            int count = of(candidates.get(i));
+            if (count >= greatest.top()) {
+                ranks[i] = ((long) count << Integer.SIZE)
+                        + Integer.MAX_VALUE
+                        - (byKey ? grouping.prefixOf(candidates.get(i)) : 0);
+                best.insertWithOverflow(ranks[i]);
+            }
+        }
+        for (int i = 0; i < ranks.length; i++) {
+            if (ranks[i] >= best.top()) {
+                var _ = visitor.visit(candidates.get(i), (int) (ranks[i] >>> Integer.SIZE));
+            }
+        }
+    }
 }

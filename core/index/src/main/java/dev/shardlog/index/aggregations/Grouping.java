@@ -28,9 +28,11 @@ interface Grouping {
     Key keyOf(int bucket);
 
     /** A bucket with a lower one has a lower key. It is far quicker to read than the key. */
-default int prefixOf(int bucket) { return 0; }
+    default int prefixOf(int bucket) {
+        return 0;
+    }
 
-/** Whether several threads may use it at once. */
+    /** Whether several threads may use it at once. */
     default boolean isShared() {
         return false;
     }

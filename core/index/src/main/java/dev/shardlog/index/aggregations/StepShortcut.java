@@ -14,18 +14,22 @@ record StepShortcut(NumberGrouping steps, Sketch sketch, char[] byGrade) impleme
     public void codesOf(int[] docs, int from, int count, int[] codes) {
         sketch.read(docs, from, count, codes);
         // A loop that calls nothing is compiled far better.
-for (int done = translate(codes, 0, count); done < count; done = translate(codes, done, count)) { meet(codes[done]); }
-}
+        for (int done = translate(codes, 0, count); done < count; done = translate(codes, done, count)) {
+            meet(codes[done]);
+        }
+    }
 
-/** Replaces grades by their codes, and stops at the first that has not been met. */
-private int translate(int[] codes, int from, int to) {
- for (int i = from; i < to; i++) {
-  int code = byGrade[codes[i]];
-  if (code == 0) { return i; }
-  codes[i] = code - 1;
- }
- return to;
-}
+    /** Replaces grades by their codes, and stops at the first that has not been met. */
+    private int translate(int[] codes, int from, int to) {
+        for (int i = from; i < to; i++) {
+            int code = byGrade[codes[i]];
+            if (code == 0) {
+                return i;
+            }
+            codes[i] = code - 1;
+        }
+        return to;
+    }
 
     private void meet(int grade) {
         byGrade[grade] = (char) (1 + (grade == Scale.EMPTY ? NONE : UNKNOWN));

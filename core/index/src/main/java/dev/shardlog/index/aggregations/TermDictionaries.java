@@ -1,10 +1,10 @@
 package dev.shardlog.index.aggregations;
 
-import org.apache.lucene.util.BytesRef;
-import dev.shardlog.index.postings.TermOrder;
 import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.postings.TermOrder;
 import dev.shardlog.query.model.Key;
 import java.io.IOException;
 import java.util.Map;
@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * Numbers the terms of the keywords that are aggregated, alike in all segments, so that a facet counts into one array. A
@@ -57,7 +58,7 @@ public final class TermDictionaries {
         private final Map<Key, Integer> ids = new ConcurrentHashMap<>();
         private volatile Key[] keys = new Key[1];
         private volatile int[] prefixes = new int[1];
-private volatile int size;
+        private volatile int size;
 
         /** Stands for it in the keys of a cache, without keeping it. */
         Object numbering() {
@@ -70,13 +71,17 @@ private volatile int size;
 
         Key keyOf(int id) {
             // Reading the size orders this after the term's arrival, however its number got here.
-            int known = Objects.checkIndex(id, size); return keys[known];
+            int known = Objects.checkIndex(id, size);
+            return keys[known];
         }
 
         /** Its first four bytes, in their order. */
-int prefixOf(int id) { int known = Objects.checkIndex(id, size); return prefixes[known]; }
+        int prefixOf(int id) {
+            int known = Objects.checkIndex(id, size);
+            return prefixes[known];
+        }
 
-/** @param budget pays for a new term, so that one search cannot fill the heap */
+        /** @param budget pays for a new term, so that one search cannot fill the heap */
         int idOf(Key key, Budget budget) {
             Integer known = ids.get(key);
             if (known != null) {
@@ -93,9 +98,9 @@ int prefixOf(int id) { int known = Objects.checkIndex(id, size); return prefixes
                 Key[] grown = ArrayUtil.grow(keys, id + 1);
                 grown[id] = key;
                 keys = grown;
-int[] starts = ArrayUtil.grow(prefixes, id + 1);
-starts[id] = (int) (TermOrder.keyOf(new BytesRef(requireNonNull(key.term()))) >> Integer.SIZE);
-prefixes = starts;
+                int[] starts = ArrayUtil.grow(prefixes, id + 1);
+                starts[id] = (int) (TermOrder.keyOf(new BytesRef(requireNonNull(key.term()))) >> Integer.SIZE);
+                prefixes = starts;
                 size = id + 1;
                 return id;
             });

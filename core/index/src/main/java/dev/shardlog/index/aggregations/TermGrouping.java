@@ -49,8 +49,12 @@ record TermGrouping(
     @Override
     public @Nullable Shortcut shortcut(SearchedSegment segment, ColumnReader values) throws IOException {
         Column column = values.column();
-        if (column.changed().count() > 0) { return null; }
-return column.isPlain() ? new TermShortcut(segment, dictionary, column.builtTerms()) : SeveralTermsShortcut.of(segment, dictionary, column);
+        if (column.changed().count() > 0) {
+            return null;
+        }
+        return column.isPlain()
+                ? new TermShortcut(segment, dictionary, column.builtTerms())
+                : SeveralTermsShortcut.of(segment, dictionary, column);
     }
 
     private int learn(ColumnReader terms, int number, AtomicIntegerArray built, IntIntHashMap others)
@@ -79,9 +83,11 @@ return column.isPlain() ? new TermShortcut(segment, dictionary, column.builtTerm
     }
 
     @Override
-public int prefixOf(int bucket) { return dictionary.prefixOf(bucket); }
+    public int prefixOf(int bucket) {
+        return dictionary.prefixOf(bucket);
+    }
 
-@Override
+    @Override
     public boolean isShared() {
         return true;
     }

@@ -1,9 +1,9 @@
 package dev.shardlog.index.aggregations;
 
-import dev.shardlog.query.aggregations.BucketOrder;
 import dev.shardlog.index.aggregations.Bucketing.Chosen;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.aggregations.Aggregation;
+import dev.shardlog.query.aggregations.BucketOrder;
 import dev.shardlog.query.aggregations.Buckets;
 import dev.shardlog.query.aggregations.TermsAggregation;
 import dev.shardlog.query.model.Key;
@@ -54,7 +54,10 @@ final class TermsAggregator {
                 || wanted >= Math.min(counts.sum(), source.grouping().size())) {
             shown.forEach(offer);
         } else {
-            counts.forCommonest(wanted + 1, terms.order().stream().noneMatch(level -> level.by() == BucketOrder.By.KEY && level.descending()), offer);
+            counts.forCommonest(
+                    wanted + 1,
+                    terms.order().stream().noneMatch(level -> level.by() == BucketOrder.By.KEY && level.descending()),
+                    offer);
             if (worstFirst.size() <= wanted && terms.minDocuments() == 0) {
                 worstFirst.clear();
                 shown.forEach(offer);

@@ -38,7 +38,7 @@ final class Cells implements ValueSource {
     private final Packed cells;
     private final @Nullable Packed pool;
     private final long bias;
-private final int usualMostValues;
+    private final int usualMostValues;
     private volatile long lowest = Long.MAX_VALUE;
     private volatile long highest = Long.MIN_VALUE;
     /** Null, with no grades, unless it is plain, large and wide. Both are set before it is shared. */
@@ -103,8 +103,10 @@ private final int usualMostValues;
         boolean sparse = census.documents < maxDoc / SPARSE;
         int places = sparse ? Integer.highestOneBit(census.documents + 1) * (growing ? 8 : 4) : maxDoc;
         long most = range >>> 62 != 0 ? -1 : growing ? 2 * range + 1 : range + 1;
-        this.usualMostValues = sparse || census.documents == 0 ? 0 : (int) Math.min(census.longest, Math.ceilDiv(2 * census.entries, census.documents));
-this.keys = sparse ? new int[places] : null;
+        this.usualMostValues = sparse || census.documents == 0
+                ? 0
+                : (int) Math.min(census.longest, Math.ceilDiv(2 * census.entries, census.documents));
+        this.keys = sparse ? new int[places] : null;
         // With both the least and the greatest long, no number is left to mean "none".
         if (census.longest > 1 || range == -1) {
             long needed = 1 + census.documents + census.entries;
@@ -219,9 +221,11 @@ this.keys = sparse ? new int[places] : null;
     }
 
     /** See {@link Column#usualMostValues}. */
-int usualMostValues() { return usualMostValues; }
+    int usualMostValues() {
+        return usualMostValues;
+    }
 
-/** Whether {@link #retain} can be used. */
+    /** Whether {@link #retain} can be used. */
     boolean isPlain() {
         return keys == null && pool == null;
     }

@@ -27,15 +27,15 @@ public final class Column {
 
     /** What even a column with no values takes. */
     private static final int LEAST_BYTES = 1024;
-/** A smaller column is a few lines of memory. */
-private static final int LEAST_WITH_HOT_RANGES = 256;
+    /** A smaller column is a few lines of memory. */
+    private static final int LEAST_WITH_HOT_RANGES = 256;
 
     private final BuiltValues built;
     private final int builtTerms;
     private final Bounds bounds;
     private final LongConsumer fileReads;
-/** Null unless it is large and on the heap. */
-private final @Nullable HotRanges hot;
+    /** Null unless it is large and on the heap. */
+    private final @Nullable HotRanges hot;
 
     /** Null if the values stay in the files. */
     private volatile @Nullable Cells cells;
@@ -62,7 +62,8 @@ private final @Nullable HotRanges hot;
         this.builtTerms = built.termCount();
         this.cells = loaded;
         this.bounds = new Bounds(maxDoc, loaded.bytes() < maxDoc / SPARSE);
-        this.fileReads = documents -> {}; this.hot = loaded.isPlain() && maxDoc >= LEAST_WITH_HOT_RANGES ? new HotRanges() : null;
+        this.fileReads = documents -> {};
+        this.hot = loaded.isPlain() && maxDoc >= LEAST_WITH_HOT_RANGES ? new HotRanges() : null;
         loaded.forEach(bounds::add);
     }
 
@@ -75,16 +76,24 @@ private final @Nullable HotRanges hot;
         this.built = built;
         this.builtTerms = built.termCount();
         this.bounds = Bounds.UNKNOWN;
-        this.fileReads = fileReads; this.hot = null;
+        this.fileReads = fileReads;
+        this.hot = null;
     }
 
+    /** The most that it comes to take, unless it changes. */
     public long bytes() {
-        return loadedCells().bytes() + bounds.bytes() + (hot == null ? 0 : (long) HotRanges.MOST * segment().maxDoc() / Byte.SIZE);
+        return bytesWith(hot == null ? 0 : HotRanges.MOST);
+    }
+
+    private long bytesWith(int hotRanges) {
+        return loadedCells().bytes()
+                + bounds.bytes()
+                + (long) hotRanges * segment().maxDoc() / Byte.SIZE;
     }
 
     /** With all that changes have added. For the thread that changes it. */
     long changingBytes() {
-        return LEAST_BYTES + bytes() + changed.bytes() + addedBytes;
+        return LEAST_BYTES + bytesWith(hot == null ? 0 : hot.count()) + changed.bytes() + addedBytes;
     }
 
     public Bounds bounds() {
@@ -103,9 +112,12 @@ private final @Nullable HotRanges hot;
     }
 
     /** A number of values that few documents exceed. It is 0 unless the column is on the heap, with a cell for every document. */
-public int usualMostValues() { Cells loaded = cells; return loaded == null ? 0 : loaded.usualMostValues(); }
+    public int usualMostValues() {
+        Cells loaded = cells;
+        return loaded == null ? 0 : loaded.usualMostValues();
+    }
 
-public boolean hasTerms() {
+    public boolean hasTerms() {
         return built.form() == BuiltValues.Form.TERMS;
     }
 
@@ -145,9 +157,12 @@ public boolean hasTerms() {
         return cells;
     }
 
-    @Nullable HotRanges hotRanges() { return hot; }
+    @Nullable
+    HotRanges hotRanges() {
+        return hot;
+    }
 
-Cells loadedCells() {
+    Cells loadedCells() {
         return requireNonNull(cells);
     }
 
@@ -190,12 +205,16 @@ Cells loadedCells() {
 
     /** The old values must be in the chain by now. */
     void write(int[] docs, long[][] values) throws IOException {
-if (hot != null) { hot.beginWrite(docs, values); }
-writeCells(docs, values);
-if (hot != null) { hot.endWrite(); }
-}
+        if (hot != null) {
+            hot.beginWrite(docs, values);
+        }
+        writeCells(docs, values);
+        if (hot != null) {
+            hot.endWrite();
+        }
+    }
 
-private void writeCells(int[] docs, long[][] values) throws IOException {
+    private void writeCells(int[] docs, long[][] values) throws IOException {
         changed = DocSet.grow(changed, docs, segment().maxDoc());
         Cells old = loadedCells();
         int done = 0;

@@ -1,6 +1,5 @@
 package dev.shardlog.index.columns;
 
-import org.apache.lucene.util.FixedBitSet;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,13 +55,17 @@ public final class ColumnReader {
     public int select(int[] docs, int count, Ranges ranges) throws IOException {
         Sketch sketch = count < WORTH_A_SKETCH ? null : sketch();
         long[] tos = ranges.tos();
-if (sketch != null && tos.length == 1) {
- return sketch.select(docs, count, ranges.froms()[0], tos[0], (unsure, size) -> selectByValues(unsure, size, ranges));
-}
-return selectByValues(docs, sketch == null ? count : sketch.narrow(docs, count, ranges.froms()[0], tos[tos.length - 1]), ranges);
-}
+        if (sketch != null && tos.length == 1) {
+            return sketch.select(
+                    docs, count, ranges.froms()[0], tos[0], (unsure, size) -> selectByValues(unsure, size, ranges));
+        }
+        return selectByValues(
+                docs,
+                sketch == null ? count : sketch.narrow(docs, count, ranges.froms()[0], tos[tos.length - 1]),
+                ranges);
+    }
 
-private int selectByValues(int[] docs, int left, Ranges ranges) throws IOException {
+    private int selectByValues(int[] docs, int left, Ranges ranges) throws IOException {
         int[] kept = {0};
         read(docs, left, entries -> kept[0] = ranges.select(entries, docs, kept[0]));
         return kept[0];
@@ -114,30 +118,32 @@ private int selectByValues(int[] docs, int left, Ranges ranges) throws IOExcepti
         }
         cells.retain(words, base, count, ranges.froms()[0], ranges.tos()[0]);
         putBack(words, before, base, count, ranges);
-return true;
-}
+        return true;
+    }
 
-/**
- * The documents that have a value in some ranges by now, if those are {@linkplain HotRanges hot}. A copy needs {@link #putBack}.
- *
- * @param documents how many the caller will otherwise check
- */
-public @Nullable FixedBitSet hotBits(Ranges ranges, int documents) {
- HotRanges hot = ranges.froms().length == 1 ? column.hotRanges() : null;
- FixedBitSet bits = hot == null ? null : hot.bitsOf(ranges.froms()[0], ranges.tos()[0]);
- if (hot != null && bits == null) { hot.note(column, ranges.froms()[0], ranges.tos()[0], documents); }
- return bits;
-}
+    /**
+     * The documents that have a value in some ranges by now, if those are {@linkplain HotRanges hot}. A copy needs {@link #putBack}.
+     *
+     * @param documents how many the caller will otherwise check
+     */
+    public @Nullable FixedBitSet hotBits(Ranges ranges, int documents) {
+        HotRanges hot = ranges.froms().length == 1 ? column.hotRanges() : null;
+        FixedBitSet bits = hot == null ? null : hot.bitsOf(ranges.froms()[0], ranges.tos()[0]);
+        if (hot != null && bits == null) {
+            hot.note(column, ranges.froms()[0], ranges.tos()[0], documents);
+        }
+        return bits;
+    }
 
-/**
- * Corrects the bits of the documents that have changed since its view. Call it after they have been read.
- *
- * @param before those that may be set; null for all
- */
-public void putBack(long[] words, long @Nullable [] before, int base, int count, Ranges ranges) {
-List<OldValues> patches = undo.afterReading();
-for (int place = patches.size() - 1; place >= 0; place--) {
-OldValues patch = patches.get(place);
+    /**
+     * Corrects the bits of the documents that have changed since its view. Call it after they have been read.
+     *
+     * @param before those that may be set; null for all
+     */
+    public void putBack(long[] words, long @Nullable [] before, int base, int count, Ranges ranges) {
+        List<OldValues> patches = undo.afterReading();
+        for (int place = patches.size() - 1; place >= 0; place--) {
+            OldValues patch = patches.get(place);
             int[] changed = patch.docs();
             for (int i = DocSet.seek(changed, 0, changed.length, base);
                     i < changed.length && (changed[i] - base) / Long.SIZE < count;
@@ -146,7 +152,10 @@ OldValues patch = patches.get(place);
                 long bit = 1L << changed[i];
                 boolean matches = Arrays.stream((long[]) requireNonNull(patch.values()[i]))
                         .anyMatch(value -> ranges.covers(value, value));
-                words[word] = (words[word] & ~bit) | (!matches ? 0 : before == null ? bit : before[word] & bit); } } }
+                words[word] = (words[word] & ~bit) | (!matches ? 0 : before == null ? bit : before[word] & bit);
+            }
+        }
+    }
 
     /** Returns the same entries, or others that it has borrowed in exchange. */
     private static Entries putBack(OldValues patch, int[] docs, int from, int to, Entries entries) {

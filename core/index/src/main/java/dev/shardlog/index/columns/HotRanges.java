@@ -1,10 +1,13 @@
 package dev.shardlog.index.columns;
 
-import java.util.concurrent.atomic.AtomicReference;
-import org.apache.lucene.util.FixedBitSet;
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A bit for each document, for the few ranges of a column that search after search filters by, such as "in stock". The writer keeps
  * them in step with the values, so like those they show the newest state, which a reader puts back to that of its view.
@@ -38,10 +41,18 @@ final class HotRanges {
     private long leadingTo;
     private long lead;
 
+    private State now() {
+        return requireNonNull(state.get());
+    }
+
+    int count() {
+        return now().all.size();
+    }
+
     /** Null unless the range is hot. Any thread may call. */
     @Nullable
     FixedBitSet bitsOf(long from, long to) {
-        List<Hot> all = state.get().all;
+        List<Hot> all = now().all;
         for (int i = 0; i < all.size(); i++) {
             if (all.get(i).from == from && all.get(i).to == to) {
                 return all.get(i).bits;
@@ -68,7 +79,7 @@ final class HotRanges {
     }
 
     private void add(Column column, long from, long to, int maxDoc) {
-        State before = state.get();
+        State before = now();
         Cells cells = column.loadedCells();
         if (before.writing || !cells.isPlain() || bitsOf(from, to) != null) {
             return;
@@ -76,7 +87,13 @@ final class HotRanges {
         FixedBitSet bits = new FixedBitSet(maxDoc);
         bits.set(0, maxDoc);
         cells.retain(bits.getBits(), 0, FixedBitSet.bits2words(maxDoc), from, to);
-        state.compareAndSet(before, new State(Stream.concat(Stream.of(new Hot(from, to, bits)), before.all.stream()).limit(MOST).toList(), false));
+        state.compareAndSet(
+                before,
+                new State(
+                        Stream.concat(Stream.of(new Hot(from, to, bits)), before.all.stream())
+                                .limit(MOST)
+                                .toList(),
+                        false));
     }
 
     /** For the writer, before it changes any cell. It calls {@link #endWrite} after the last. */
@@ -94,6 +111,6 @@ final class HotRanges {
     }
 
     void endWrite() {
-        state.set(new State(state.get().all, false));
+        state.set(new State(now().all, false));
     }
 }

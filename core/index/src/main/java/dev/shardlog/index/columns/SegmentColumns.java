@@ -26,9 +26,9 @@ public final class SegmentColumns {
     volatile long droppedBytes = -1;
 
     /** See {@link #attachment}. */
-private volatile @Nullable Object attachment;
+    private volatile @Nullable Object attachment;
 
-private FixedBitSet live;
+    private FixedBitSet live;
     private boolean liveIsShown;
     private int liveCount;
 
@@ -51,11 +51,15 @@ private FixedBitSet live;
     }
 
     /** What searches have last attached to it, to spare themselves a lookup. Any thread may call. */
-public @Nullable Object attachment() { return attachment; }
+    public @Nullable Object attachment() {
+        return attachment;
+    }
 
-public void attach(Object next) { attachment = next; }
+    public void attach(Object next) {
+        attachment = next;
+    }
 
-/** The segment as it was built. */
+    /** The segment as it was built. */
     public LeafReader reader() {
         return reader;
     }

@@ -43,44 +43,50 @@ public final class Sketch {
     }
 
     /** Keeps some of a rising list, and returns how many. */
-interface Check { int keep(int[] docs, int count) throws IOException; }
+    interface Check {
+        int keep(int[] docs, int count) throws IOException;
+    }
 
-/** Keeps the documents of a rising list that have a value in a range. Only those whose grade has one of its ends need the check. */
-int select(int[] docs, int count, long least, long greatest, Check check) throws IOException {
- int low = scale.gradeOf(least);
- int high = scale.gradeOf(greatest);
- Entries scratch = Entries.borrow();
- scratch.reserve(BATCH);
- int[] found = scratch.docs;
- int kept = 0;
- for (int from = 0; from < count; from += BATCH) {
-  int size = Math.min(BATCH, count - from);
-  read(docs, from, size, found);
-  int first = kept;
-  int unsure = 0;
-  for (int i = 0; i < size; i++) {
-   int grade = found[i];
-   int doc = docs[from + i];
-   boolean open = grade == low || grade == high || grade == Scale.CHANGED;
-   docs[kept] = doc;
-   kept += ((low - grade) & (grade - high)) >>> 31;
-   if (open) { found[unsure++] = doc; }
-  }
-  if (unsure > 0) { kept = merge(docs, first, kept, found, check.keep(found, unsure)); }
- }
- scratch.giveBack();
- return kept;
-}
+    /** Keeps the documents of a rising list that have a value in a range. Only those whose grade has one of its ends need the check. */
+    int select(int[] docs, int count, long least, long greatest, Check check) throws IOException {
+        int low = scale.gradeOf(least);
+        int high = scale.gradeOf(greatest);
+        Entries scratch = Entries.borrow();
+        scratch.reserve(BATCH);
+        int[] found = scratch.docs;
+        int kept = 0;
+        for (int from = 0; from < count; from += BATCH) {
+            int size = Math.min(BATCH, count - from);
+            read(docs, from, size, found);
+            int first = kept;
+            int unsure = 0;
+            for (int i = 0; i < size; i++) {
+                int grade = found[i];
+                int doc = docs[from + i];
+                boolean open = grade == low || grade == high || grade == Scale.CHANGED;
+                docs[kept] = doc;
+                kept += ((low - grade) & (grade - high)) >>> 31;
+                if (open) {
+                    found[unsure++] = doc;
+                }
+            }
+            if (unsure > 0) {
+                kept = merge(docs, first, kept, found, check.keep(found, unsure));
+            }
+        }
+        scratch.giveBack();
+        return kept;
+    }
 
-/** Adds some to the rising stretch at the end of a list, and returns its new end. */
-private static int merge(int[] docs, int first, int end, int[] more, int count) {
- for (int own = end - 1, other = count - 1; other >= 0; ) {
-  docs[own + other + 1] = own >= first && docs[own] > more[other] ? docs[own--] : more[other--];
- }
- return end + count;
-}
+    /** Adds some to the rising stretch at the end of a list, and returns its new end. */
+    private static int merge(int[] docs, int first, int end, int[] more, int count) {
+        for (int own = end - 1, other = count - 1; other >= 0; ) {
+            docs[own + other + 1] = own >= first && docs[own] > more[other] ? docs[own--] : more[other--];
+        }
+        return end + count;
+    }
 
-/** Removes from a rising list the documents that surely have a value outside a range, and returns how many are left. */
+    /** Removes from a rising list the documents that surely have a value outside a range, and returns how many are left. */
     public int narrow(int[] docs, int count, long least, long greatest) {
         int low = scale.gradeOf(least);
         int high = scale.gradeOf(greatest);

@@ -56,13 +56,15 @@ record Peaks(DocSet.Listed docs, long usual, long all, int mostFrequency, byte[]
     }
 
     /** For a term that is too rare to have any. */
-static Peaks ofFew(int[] frequencies, int mostFrequency, byte[] norms) {
- long all = -1;
- for (int i = 0; i < norms.length; i++) { all = lowered(all, NORMS * (Math.min(frequencies[i], FREQUENCIES) - 1) + Byte.toUnsignedInt(norms[i])); }
- return new Peaks(DocSet.Listed.EMPTY, all, all, mostFrequency, norms);
-}
+    static Peaks ofFew(int[] frequencies, int mostFrequency, byte[] norms) {
+        long all = -1;
+        for (int i = 0; i < norms.length; i++) {
+            all = lowered(all, NORMS * (Math.min(frequencies[i], FREQUENCIES) - 1) + Byte.toUnsignedInt(norms[i]));
+        }
+        return new Peaks(DocSet.Listed.EMPTY, all, all, mostFrequency, norms);
+    }
 
-private static long lowered(long leastNorms, int kind) {
+    private static long lowered(long leastNorms, int kind) {
         long excess = normOf(leastNorms, kind / NORMS) - Math.min(kind % NORMS, UNUSED - 1L);
         return leastNorms - (Math.max(0, excess) << (Byte.SIZE * (kind / NORMS)));
     }

@@ -69,16 +69,19 @@ public final class Postings {
     }
 
     /** With the frequency and the norm of each of a few documents. */
-static Postings ofFew(int[] docs, int[] frequencies, byte[] norms) {
- int most = 1;
- for (int frequency : frequencies) { most = Math.max(most, frequency); }
- // A frequency of 1 does no harm among the repeats.
- Postings postings = new Postings(new DocSet.Listed(docs), most > 1 ? docs : NONE, most > 1 ? frequencies : NONE, most);
- postings.peaks = Peaks.ofFew(frequencies, most, norms);
- return postings;
-}
+    static Postings ofFew(int[] docs, int[] frequencies, byte[] norms) {
+        int most = 1;
+        for (int frequency : frequencies) {
+            most = Math.max(most, frequency);
+        }
+        // A frequency of 1 does no harm among the repeats.
+        Postings postings =
+                new Postings(new DocSet.Listed(docs), most > 1 ? docs : NONE, most > 1 ? frequencies : NONE, most);
+        postings.peaks = Peaks.ofFew(frequencies, most, norms);
+        return postings;
+    }
 
-public DocSet docs() {
+    public DocSet docs() {
         return docs;
     }
 

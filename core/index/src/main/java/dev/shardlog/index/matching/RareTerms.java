@@ -1,18 +1,20 @@
 package dev.shardlog.index.matching;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.index.columns.BuiltValues;
 import dev.shardlog.runtime.Bytes;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 import java.io.IOException;
-import org.apache.lucene.internal.hppc.IntArrayList;
+import java.util.Arrays;
 import org.apache.lucene.index.LeafReader;
-import org.jspecify.annotations.Nullable;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
-import static java.util.Objects.requireNonNull;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One field of a small segment, with each rare term's documents, frequencies and norms side by side. Such a segment lives for seconds, so
  * most terms are asked of it only once, and seeking, decoding and caching each would cost more than all its matches. Any thread may call.
@@ -37,14 +39,17 @@ final class RareTerms {
 
     /** Of a field that can have one, about how many terms could be sought in the files for the cost of making it. Otherwise 0. */
     static long priceOf(LeafReader segment, String field) throws IOException {
-        long postings = segment.maxDoc() > Character.MAX_VALUE ? 0 : Terms.getTerms(segment, field).getSumDocFreq();
+        long postings = segment.maxDoc() > Character.MAX_VALUE
+                ? 0
+                : Terms.getTerms(segment, field).getSumDocFreq();
         return postings > MOST_POSTINGS ? 0 : Math.ceilDiv(postings, 128);
     }
 
     RareTerms(LeafReader segment, String field) throws IOException {
         Terms terms = Terms.getTerms(segment, field);
         byte[] norms = new byte[segment.maxDoc()];
-        new BuiltValues(segment, field, BuiltValues.Form.NORMS).forEach((doc, values, count) -> norms[doc] = (byte) values[0]);
+        new BuiltValues(segment, field, BuiltValues.Form.NORMS)
+                .forEach((doc, values, count) -> norms[doc] = (byte) values[0]);
         IntArrayList found = new IntArrayList();
         BytesRefBuilder out = new BytesRefBuilder();
         PostingsEnum docs = null;
@@ -61,7 +66,10 @@ final class RareTerms {
                 for (int i = 0; i < count; i++) {
                     int doc = requireNonNull(docs).nextDoc();
                     out.grow(out.length() + DOC_BYTES);
-                    Bytes.putInt(out.bytes(), out.length(), (doc << Character.SIZE) | (docs.freq() << Byte.SIZE) | Byte.toUnsignedInt(norms[doc]));
+                    Bytes.putInt(
+                            out.bytes(),
+                            out.length(),
+                            (doc << Character.SIZE) | (docs.freq() << Byte.SIZE) | Byte.toUnsignedInt(norms[doc]));
                     out.setLength(out.length() + DOC_BYTES);
                 }
             }
@@ -77,7 +85,9 @@ final class RareTerms {
         }
     }
 
-    long bytes() { return 4L * slots.length + entries.length; }
+    long bytes() {
+        return 4L * slots.length + entries.length;
+    }
 
     /** Null if the term is long or common, and so has to be read from the files. */
     @Nullable
@@ -89,7 +99,13 @@ final class RareTerms {
         for (int slot = hash & (slots.length - 1); slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
             int start = slots[slot] & PLACE_MASK;
             if (((slots[slot] ^ hash) & ~PLACE_MASK) == 0
-                    && Arrays.equals(entries, start, start + entries[start - 1], term.bytes, term.offset, term.offset + term.length)) {
+                    && Arrays.equals(
+                            entries,
+                            start,
+                            start + entries[start - 1],
+                            term.bytes,
+                            term.offset,
+                            term.offset + term.length)) {
                 return entries[start + term.length] == 0 ? null : postingsAt(start + term.length);
             }
         }

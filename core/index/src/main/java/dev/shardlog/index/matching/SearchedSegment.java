@@ -31,28 +31,28 @@ public final class SearchedSegment {
 
     private static final Presence ABSENT = new Presence("", false, false, 0);
 
-private record ColumnKey(String field, BuiltValues.Form form) {}
+    private record ColumnKey(String field, BuiltValues.Form form) {}
 
     private record DemandKey(Object key) {}
 
     private record FieldKey(String field) {}
 
-private record RareKey(String field) {}
+    private record RareKey(String field) {}
 
-/**
- * How the segment was built with a field.
- *
- * @param rarePrice see {@link RareTerms#priceOf}
- */
-private record Presence(String field, boolean present, boolean hasNorms, long rarePrice) {}
+    /**
+     * How the segment was built with a field.
+     *
+     * @param rarePrice see {@link RareTerms#priceOf}
+     */
+    private record Presence(String field, boolean present, boolean hasNorms, long rarePrice) {}
 
-/** What the search has learnt of a field. It holds for as long as the search does. */
-private record Known(Presence presence, @Nullable RareTerms rare) {}
+    /** What the search has learnt of a field. It holds for as long as the search does. */
+    private record Known(Presence presence, @Nullable RareTerms rare) {}
 
     private final View.Leaf leaf;
     private final int place;
-/** Threads may race for it. A query mostly asks for several terms of one field in turn. */
-private @Nullable Known lastWithTerms;
+    /** Threads may race for it. A query mostly asks for several terms of one field in turn. */
+    private @Nullable Known lastWithTerms;
 
     private final SearchedSegment root;
     private final String path;
@@ -141,14 +141,25 @@ private @Nullable Known lastWithTerms;
     /** As it was built. See {@link #changed}. */
     public Postings postings(Term term) throws IOException {
         Known known = lastWithTerms;
-if (known == null || !known.presence.field.equals(term.field())) {
- Presence presence = presenceOf(term.field());
- if (!presence.present) { return Postings.ABSENT; }
- known = new Known(presence, presence.rarePrice == 0 ? null : onDemand(new RareKey(term.field()), 1, presence.rarePrice + 1, () -> new RareTerms(reader(), term.field()), RareTerms::bytes));
- lastWithTerms = known;
-}
-Postings rare = known.rare == null ? null : known.rare.find(term.bytes());
-return rare != null ? rare : cached(term, () -> Postings.load(reader(), term), Postings::bytes);
+        if (known == null || !known.presence.field.equals(term.field())) {
+            Presence presence = presenceOf(term.field());
+            if (!presence.present) {
+                return Postings.ABSENT;
+            }
+            known = new Known(
+                    presence,
+                    presence.rarePrice == 0
+                            ? null
+                            : onDemand(
+                                    new RareKey(term.field()),
+                                    1,
+                                    presence.rarePrice + 1,
+                                    () -> new RareTerms(reader(), term.field()),
+                                    RareTerms::bytes));
+            lastWithTerms = known;
+        }
+        Postings rare = known.rare == null ? null : known.rare.find(term.bytes());
+        return rare != null ? rare : cached(term, () -> Postings.load(reader(), term), Postings::bytes);
     }
 
     /** The documents whose values of a field may differ from the postings. */
@@ -166,19 +177,26 @@ return rare != null ? rare : cached(term, () -> Postings.load(reader(), term), P
         return presenceOf(field).hasNorms;
     }
 
-/** One row of the cache answers for all segments, where each has a map of its own. */
-private Presence presenceOf(String field) {
- Known known = lastWithTerms;
- if (known != null && known.presence.field.equals(field)) { return known.presence; }
- try {
-  return cached(new FieldKey(field), () -> {
-   FieldInfo info = reader().getFieldInfos().fieldInfo(field);
-   return info == null ? ABSENT : new Presence(field, true, info.hasNorms(), RareTerms.priceOf(reader(), field));
-  }, any -> 2L * field.length());
- } catch (IOException unreadable) {
-  throw new UncheckedIOException(unreadable);
- }
-}
+    /** One row of the cache answers for all segments, where each has a map of its own. */
+    private Presence presenceOf(String field) {
+        Known known = lastWithTerms;
+        if (known != null && known.presence.field.equals(field)) {
+            return known.presence;
+        }
+        try {
+            return cached(
+                    new FieldKey(field),
+                    () -> {
+                        FieldInfo info = reader().getFieldInfos().fieldInfo(field);
+                        return info == null
+                                ? ABSENT
+                                : new Presence(field, true, info.hasNorms(), RareTerms.priceOf(reader(), field));
+                    },
+                    any -> 2L * field.length());
+        } catch (IOException unreadable) {
+            throw new UncheckedIOException(unreadable);
+        }
+    }
 
     /** It is empty if the field has the other form: an index may have gained it since the search was planned. */
     public ColumnReader column(String field, boolean hasTerms) throws IOException {

@@ -54,11 +54,14 @@ public final class SegmentCache {
     private Iterator<Row> nextRows = Collections.emptyIterator();
 
     /** One segment's place in every row. Another segment gets its number only when it has been emptied. */
-    static final class Slot { private final SegmentCache cache; private final int number;
+    static final class Slot {
+        private final SegmentCache cache;
+        private final int number;
         private final Set<Row> filled = ConcurrentHashMap.newKeySet();
         private volatile boolean closed;
 
-        private Slot(SegmentCache cache, int number) { this.cache = cache;
+        private Slot(SegmentCache cache, int number) {
+            this.cache = cache;
             this.number = number;
         }
     }
@@ -185,13 +188,15 @@ public final class SegmentCache {
     }
 
     Slot slotOf(SegmentColumns segment) {
- if (segment.attachment() instanceof Slot known && known.cache.equals(this)) { return known; }
- Slot slot = slotOf(segment.reader());
- segment.attach(slot);
- return slot;
-}
+        if (segment.attachment() instanceof Slot known && known.cache.equals(this)) {
+            return known;
+        }
+        Slot slot = slotOf(segment.reader());
+        segment.attach(slot);
+        return slot;
+    }
 
-private Slot slotOf(LeafReader segment) {
+    private Slot slotOf(LeafReader segment) {
         IndexReader.CacheHelper core = segment.getCoreCacheHelper();
         Slot known = slots.get(core.getKey());
         return known != null

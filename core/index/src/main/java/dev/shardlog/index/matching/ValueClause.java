@@ -1,6 +1,5 @@
 package dev.shardlog.index.matching;
 
-import org.apache.lucene.util.FixedBitSet;
 import dev.shardlog.index.columns.Bounds;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
@@ -8,6 +7,7 @@ import dev.shardlog.index.columns.Ranges;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +27,8 @@ public record ValueClause(
 
     /** With more than this many of every 64 documents to check, they are not worth listing. */
     private static final int DENSE = 20;
-/** With less than one document in this many words, reading their values is quicker than copying the words. */
-private static final int SPARSE = 32;
+    /** With less than one document in this many words, reading their values is quicker than copying the words. */
+    private static final int SPARSE = 32;
 
     @Override
     public @Nullable Matcher open(SearchedSegment segment) throws IOException {
@@ -158,16 +158,17 @@ private static final int SPARSE = 32;
 
         private void check(Window window) throws IOException {
             int words = window.wordCount();
-int size = window.size();
-FixedBitSet hot = size > words / SPARSE ? column.hotBits(ranges, size) : null;
-if (hot != null) {
- Window passing = window.spare();
- passing.add(hot);
- column.putBack(passing.words(), null, window.base(), words, ranges);
- window.retain(passing);
- return;
-}
-if (window.isMarked() && size > DENSE * words
+            int size = window.size();
+            FixedBitSet hot = size > words / SPARSE ? column.hotBits(ranges, size) : null;
+            if (hot != null) {
+                Window passing = window.spare();
+                passing.add(hot);
+                column.putBack(passing.words(), null, window.base(), words, ranges);
+                window.retain(passing);
+                return;
+            }
+            if (window.isMarked()
+                    && size > DENSE * words
                     && column.retain(
                             window.words(), window.spare().set(window).words(), window.base(), words, ranges)) {
                 return;

@@ -13,9 +13,8 @@ public final class Window {
     public static final int MOST_DOCS = 1 << 16;
 
     private static final int WORD_SHIFT = 6;
-/** With more documents than this in a word, on average, they are listed eight at a time. */
-private static final int DENSE = 2;
-
+    /** With more documents than this in a word, on average, they are listed eight at a time. */
+    private static final int DENSE = 2;
 
     /** What a window and its spares keep between searches. A usual query needs less. */
     private static final long KEPT_BYTES = 8 << 20;
@@ -26,8 +25,8 @@ private static final int DENSE = 2;
     private long[] words = new long[0];
     private int[] docs = new int[0];
     private int size;
-/** While it is being listed, the places of its words that have documents. */
-private int[] filled = new int[0];
+    /** While it is being listed, the places of its words that have documents. */
+    private int[] filled = new int[0];
 
     private @Nullable Window spare;
     private @Nullable Scores scores;
@@ -134,53 +133,55 @@ private int[] filled = new int[0];
 
     /** Turns it into a rising list of {@link #size} documents. The caller may move some forward, and {@link #truncate}. */
     public int[] docs() {
-if (marked) { list(); }
-return docs;
-}
+        if (marked) {
+            list();
+        }
+        return docs;
+    }
 
-/** A branch on what a word holds would be mispredicted. So empty words are left out first, and the others write more than they have. */
-private void list() {
- int all = wordCount();
- filled = ArrayUtil.growNoCopy(filled, all);
- int[] places = filled;
- long[] bits = words;
- int count = 0;
- int used = 0;
- for (int i = 0; i < all; i++) {
-  int some = Long.bitCount(bits[i]);
-  places[used] = i;
-  used += -some >>> 31;
-  count += some;
- }
- int[] listed = overwrittenDocs(count);
- boolean dense = count > DENSE * used;
- for (int i = 0, next = 0; i < used; i++) {
-  int first = base + (places[i] << WORD_SHIFT);
-  long word = bits[places[i]];
-  int at = next;
-  next += Long.bitCount(word);
-  do {
-   word = listFour(word, first, listed, at);
-   at += 4;
-   if (dense) {
-    word = listFour(word, first, listed, at);
-    at += 4;
-   }
-  } while (word != 0);
- }
-}
+    /** A branch on what a word holds would be mispredicted. So empty words are left out first, and the others write more than they have. */
+    private void list() {
+        int all = wordCount();
+        filled = ArrayUtil.growNoCopy(filled, all);
+        int[] places = filled;
+        long[] bits = words;
+        int count = 0;
+        int used = 0;
+        for (int i = 0; i < all; i++) {
+            int some = Long.bitCount(bits[i]);
+            places[used] = i;
+            used += -some >>> 31;
+            count += some;
+        }
+        int[] listed = overwrittenDocs(count);
+        boolean dense = count > DENSE * used;
+        for (int i = 0, next = 0; i < used; i++) {
+            int first = base + (places[i] << WORD_SHIFT);
+            long word = bits[places[i]];
+            int at = next;
+            next += Long.bitCount(word);
+            do {
+                word = listFour(word, first, listed, at);
+                at += 4;
+                if (dense) {
+                    word = listFour(word, first, listed, at);
+                    at += 4;
+                }
+            } while (word != 0);
+        }
+    }
 
-/** Returns the word without its first four documents. */
-private static long listFour(long word, int first, int[] into, int at) {
- long second = word & (word - 1);
- long third = second & (second - 1);
- long fourth = third & (third - 1);
- into[at] = first + Long.numberOfTrailingZeros(word);
- into[at + 1] = first + Long.numberOfTrailingZeros(second);
- into[at + 2] = first + Long.numberOfTrailingZeros(third);
- into[at + 3] = first + Long.numberOfTrailingZeros(fourth);
- return fourth & (fourth - 1);
-}
+    /** Returns the word without its first four documents. */
+    private static long listFour(long word, int first, int[] into, int at) {
+        long second = word & (word - 1);
+        long third = second & (second - 1);
+        long fourth = third & (third - 1);
+        into[at] = first + Long.numberOfTrailingZeros(word);
+        into[at + 1] = first + Long.numberOfTrailingZeros(second);
+        into[at + 2] = first + Long.numberOfTrailingZeros(third);
+        into[at + 3] = first + Long.numberOfTrailingZeros(fourth);
+        return fourth & (fourth - 1);
+    }
 
     private int[] overwrittenDocs(int count) {
         docs = ArrayUtil.growNoCopy(docs, count + 7);

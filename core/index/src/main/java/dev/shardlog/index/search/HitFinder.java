@@ -67,11 +67,18 @@ final class HitFinder {
         Clause postFilter = scope.postFilter() == null ? null : translator.translate(scope.postFilter(), false);
         Sorting sorting = translator.sorting(scope.sortFilters());
         long documents = 0;
-for (SearchedSegment segment : segments) { documents += segment.maxDoc(); }
-Matcher sample = documents * weightOf(Matcher.Effort.LUCENE) < 2L * workers.documentsPerThread() ? null : query.open(segments.getFirst());
-// A sweep opens each segment once, so it can have the sample.
-Clause opened = segment -> sample != null && segment.equals(segments.getFirst()) ? sample : query.open(segment);
-List<Sweep> shares = workers.run( segments, likelyWork(sample, documents), () -> new Sweep(sorting, wanted, opened, postFilter, budget),
+        for (SearchedSegment segment : segments) {
+            documents += segment.maxDoc();
+        }
+        Matcher sample = documents * weightOf(Matcher.Effort.LUCENE) < 2L * workers.documentsPerThread()
+                ? null
+                : query.open(segments.getFirst());
+        // A sweep opens each segment once, so it can have the sample.
+        Clause opened = segment -> sample != null && segment.equals(segments.getFirst()) ? sample : query.open(segment);
+        List<Sweep> shares = workers.run(
+                segments,
+                likelyWork(sample, documents),
+                () -> new Sweep(sorting, wanted, opened, postFilter, budget),
                 (segment, sweep) -> sweep.run(segment));
         Sweep all = shares.getFirst();
         shares.subList(1, shares.size()).forEach(all::absorb);

@@ -1,28 +1,30 @@
 package dev.shardlog.index.matching;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.apache.lucene.store.ByteBuffersDirectory;
-import org.apache.lucene.util.BytesRef;
-import java.util.stream.Collectors;
-import org.apache.lucene.store.Directory;
-import org.apache.lucene.index.DirectoryReader;
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shardlog.index.columns.DocSet;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
-import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReader;
-import java.util.List;
-import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
-import java.util.Random;
-import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
-import org.apache.lucene.document.TextField;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RareTermsTest {
     @Test
     void eachTermHasThePostingsOfTheFilesOrIsLeftToThem() throws IOException {
@@ -31,7 +33,9 @@ class RareTermsTest {
         List<String> odd = List.of("x".repeat(32), "x".repeat(33), "often", "é語");
         try (IndexWriter writer = new IndexWriter(folder, new IndexWriterConfig())) {
             for (int doc = 0; doc < 500; doc++) {
-                String words = random.ints(random.nextInt(60), 1, 3000).mapToObj(most -> "w" + random.nextInt(most)).collect(Collectors.joining(" "));
+                String words = random.ints(random.nextInt(60), 1, 3000)
+                        .mapToObj(most -> "w" + random.nextInt(most))
+                        .collect(Collectors.joining(" "));
                 String text = doc < odd.size() ? (odd.get(doc) + " ").repeat(doc == 2 ? 300 : 2) : words;
                 writer.addDocument(List.of(new TextField("text", text, org.apache.lucene.document.Field.Store.NO)));
             }
@@ -40,7 +44,9 @@ class RareTermsTest {
             LeafReader segment = index.leaves().getFirst().reader();
             RareTerms rare = new RareTerms(segment, "text");
             int left = 0;
-            for (String word : Stream.concat(odd.stream(), IntStream.range(0, 4000).mapToObj(n -> "w" + n)).toList()) {
+            for (String word : Stream.concat(
+                            odd.stream(), IntStream.range(0, 4000).mapToObj(n -> "w" + n))
+                    .toList()) {
                 Postings found = rare.find(new BytesRef(word));
                 left += found == null ? 1 : 0;
                 if (found != null) {
@@ -56,7 +62,8 @@ class RareTermsTest {
         List<List<Integer>> all = new ArrayList<>();
         for (int i = 0; i < docs.length; i++) {
             int repeat = Arrays.binarySearch(postings.repeated(), docs[i]);
-            all.add(List.of(docs[i], repeat < 0 ? 1 : postings.frequencies()[repeat], (int) postings.peaks(() -> null).norms()[i]));
+            all.add(List.of(docs[i], repeat < 0 ? 1 : postings.frequencies()[repeat], (int)
+                    postings.peaks(() -> null).norms()[i]));
         }
         return all;
     }

@@ -97,9 +97,15 @@ class SketchedSearchTest {
 
     /** @param lot lets a search choose a share of the items */
     private record Item(String id, int lot, String brand, Long price) {
-/** None to six, and now and then more than a shortcut has room for. */
-List<String> tags() { return new SplittableRandom(id.hashCode()).ints(lot % 50 == 0 ? 20 : lot % 7, 0, 40).distinct().mapToObj(tag -> "t" + tag).toList(); }
-}
+        /** None to six, and now and then more than a shortcut has room for. */
+        List<String> tags() {
+            return new SplittableRandom(id.hashCode())
+                    .ints(lot % 50 == 0 ? 20 : lot % 7, 0, 40)
+                    .distinct()
+                    .mapToObj(tag -> "t" + tag)
+                    .toList();
+        }
+    }
 
     private static final class Partition {
         final LiveColumns columns = new LiveColumns(Long.MAX_VALUE);
@@ -141,8 +147,10 @@ List<String> tags() { return new SplittableRandom(id.hashCode()).ints(lot % 50 =
             if (item.brand() != null) {
                 fields.add(new SortedSetDocValuesField(Schema.scoped("shop", "brand"), new BytesRef(item.brand())));
             }
-            item.tags().forEach(tag -> fields.add(new SortedSetDocValuesField(Schema.scoped("shop", "tags"), new BytesRef(tag))));
-if (item.price() != null) {
+            item.tags()
+                    .forEach(tag ->
+                            fields.add(new SortedSetDocValuesField(Schema.scoped("shop", "tags"), new BytesRef(tag))));
+            if (item.price() != null) {
                 fields.add(new SortedNumericDocValuesField(PRICE, item.price()));
             }
             return fields;
@@ -184,7 +192,7 @@ if (item.price() != null) {
         }
 
         long[] usual = endsOf(prices, random);
-try (ExecutorService others = Executors.newCachedThreadPool()) {
+        try (ExecutorService others = Executors.newCachedThreadPool()) {
             Finder finder = new Finder(new SegmentWorkers(others, 2, 1), 1 << 30);
             for (int i = 0; i < SEARCHES; i++) {
                 List<View> views =
@@ -198,7 +206,7 @@ try (ExecutorService others = Executors.newCachedThreadPool()) {
                 Future<?> writes = others.submit(() -> partitions.get(1).reprice(prices, its));
 
                 check(finder, views, items, prices, random);
-checkHotRange(finder, views, items, usual);
+                checkHotRange(finder, views, items, usual);
 
                 writes.get();
                 views.forEach(View::close);
@@ -207,19 +215,31 @@ checkHotRange(finder, views, items, usual);
     }
 
     private static long[] endsOf(Prices prices, RandomGenerator random) {
-return Stream.generate(() -> prices.draw(random)).flatMap(Stream::ofNullable).limit(2).mapToLong(price -> price).sorted().toArray();
-}
+        return Stream.generate(() -> prices.draw(random))
+                .flatMap(Stream::ofNullable)
+                .limit(2)
+                .mapToLong(price -> price)
+                .sorted()
+                .toArray();
+    }
 
-/** Searches that repeat a range soon get bits for it, which the changes since have to keep right. */
-private static void checkHotRange(Finder finder, List<View> views, List<Item> items, long[] ends) throws IOException {
-Search search = Search.counting(List.of(new Search.Scope("shop", new NumberRange("price", Query.Access.COLUMN, ends[0], ends[1]), null, List.of())));
-for (int again = 0; again < 3; again++) {
-assertThat(finder.search(views, search, null, new Budget(new SearchMemory(1 << 30).reserve(), 1 << 30)).parts().getFirst().total())
- .isEqualTo(items.stream().filter(item -> item.price() != null && item.price() >= ends[0] && item.price() <= ends[1]).count());
-}
-}
+    /** Searches that repeat a range soon get bits for it, which the changes since have to keep right. */
+    private static void checkHotRange(Finder finder, List<View> views, List<Item> items, long[] ends)
+            throws IOException {
+        Search search = Search.counting(List.of(new Search.Scope(
+                "shop", new NumberRange("price", Query.Access.COLUMN, ends[0], ends[1]), null, List.of())));
+        for (int again = 0; again < 3; again++) {
+            assertThat(finder.search(views, search, null, new Budget(new SearchMemory(1 << 30).reserve(), 1 << 30))
+                            .parts()
+                            .getFirst()
+                            .total())
+                    .isEqualTo(items.stream()
+                            .filter(item -> item.price() != null && item.price() >= ends[0] && item.price() <= ends[1])
+                            .count());
+        }
+    }
 
-private static void check(Finder finder, List<View> views, List<Item> items, Prices prices, RandomGenerator random)
+    private static void check(Finder finder, List<View> views, List<Item> items, Prices prices, RandomGenerator random)
             throws IOException {
         long[] ends = endsOf(prices, random);
         int lots = LOTS >> random.nextInt(6);
@@ -249,7 +269,20 @@ private static void check(Finder finder, List<View> views, List<Item> items, Pri
                                 TOP,
                                 1,
                                 List.of(commonest),
-                                TOP, TOP, null, List.of()), new TermsAggregation(new SearchColumn("tags", FieldType.KEYWORD), null, TOP, 1, List.of(commonest), TOP, TOP, null, List.of()))
+                                TOP,
+                                TOP,
+                                null,
+                                List.of()),
+                        new TermsAggregation(
+                                new SearchColumn("tags", FieldType.KEYWORD),
+                                null,
+                                TOP,
+                                1,
+                                List.of(commonest),
+                                TOP,
+                                TOP,
+                                null,
+                                List.of()))
                 .map(shape -> new Aggregation("a", shape, List.of()))
                 .toList();
         Search search = new Search(
@@ -267,8 +300,10 @@ private static void check(Finder finder, List<View> views, List<Item> items, Pri
         assertThat(found.total()).isEqualTo(matches.size());
         assertThat(found.best().stream().map(hit -> hit.document().id())).isEqualTo(firstOf(matches, order));
         checkSteps((Buckets) found.aggregations().get(0), matches, prices);
-        checkTerms((Buckets) found.aggregations().get(1), matches.stream().flatMap(item -> Stream.ofNullable(item.brand())));
-checkTerms((Buckets) found.aggregations().get(2), matches.stream().flatMap(item -> item.tags().stream()));
+        checkTerms(
+                (Buckets) found.aggregations().get(1),
+                matches.stream().flatMap(item -> Stream.ofNullable(item.brand())));
+        checkTerms((Buckets) found.aggregations().get(2), matches.stream().flatMap(item -> item.tags().stream()));
     }
 
     private static List<String> firstOf(List<Item> matches, SortOrder order) {
