@@ -3,6 +3,7 @@ package dev.shardlog.query.aggregations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.regex.Pattern;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
@@ -25,6 +26,7 @@ public final class AggregationParser {
 
     private static final int MAX_AGGREGATIONS = 256;
     private static final int MAX_DEPTH = 8;
+    private static final Pattern NAME = Pattern.compile("[^\\[\\]>]{1,255}");
 
     private final List<Mapping> mappings;
     private final List<JsonNode> filters = new ArrayList<>();
@@ -90,7 +92,7 @@ public final class AggregationParser {
             throw Failure.invalid(
                     "a search may have at most " + MAX_AGGREGATIONS + " aggregations, " + MAX_DEPTH + " levels deep");
         }
-        if (!name.matches("[^\\[\\]>]{1,255}")) {
+        if (!NAME.matcher(name).matches()) {
             throw Failure.invalid("the name of an aggregation needs 1 to 255 characters other than '[', ']' and '>'");
         }
         Json.members(name, json);

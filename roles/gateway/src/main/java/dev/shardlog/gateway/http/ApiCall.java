@@ -25,6 +25,8 @@ public record ApiCall(
         byte[] body,
         Arrival arrival,
         @Nullable Order order) {
+    private static final Pattern SHARD = Pattern.compile("0|[1-9][0-9]{0,8}");
+    private static final Pattern WHOLE = Pattern.compile("[0-9]{1,18}");
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,9})?)(ms|s|m)");
 
     ApiCall with(Order taken) {
@@ -69,7 +71,7 @@ public record ApiCall(
     }
 
     public static int shardNumber(String text) {
-        if (!text.matches("0|[1-9][0-9]{0,8}")) {
+        if (!SHARD.matcher(text).matches()) {
             throw Failure.invalid("'" + text + "' is not a shard's number");
         }
         return Integer.parseInt(text);
@@ -81,7 +83,7 @@ public record ApiCall(
     }
 
     static long wholeNumber(String name, String text, long least) {
-        if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) < least) {
+        if (!WHOLE.matcher(text).matches() || Long.parseLong(text) < least) {
             throw Failure.invalid("'" + name + "' must be a whole number from " + least + " up, not '" + text + "'");
         }
         return Long.parseLong(text);

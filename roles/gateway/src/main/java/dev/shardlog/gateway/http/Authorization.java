@@ -2,6 +2,7 @@ package dev.shardlog.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.regex.Pattern;
 import dev.shardlog.runtime.Failure;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Base64;
@@ -9,10 +10,12 @@ import java.util.Locale;
 
 /** Finds a request's token: a bearer token, or a Basic password with any user name. */
 public final class Authorization {
+    private static final Pattern SPACES = Pattern.compile(" +");
+
     private Authorization() {}
 
     public static String token(HttpHeaders headers) {
-        String[] words = headers.get("Authorization", "").split(" +", 2);
+        String[] words = SPACES.split(headers.get("Authorization", ""), 2);
         return switch (words.length == 2 ? words[0].toLowerCase(Locale.ROOT) : "") {
             case "bearer" -> words[1];
             case "basic" -> password(words[1]);

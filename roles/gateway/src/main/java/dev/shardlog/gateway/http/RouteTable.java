@@ -2,6 +2,7 @@ package dev.shardlog.gateway.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashMap;
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Reply;
@@ -43,8 +44,9 @@ public final class RouteTable {
             List<String> parameters,
             boolean takesBody,
             Endpoint endpoint) {
+        /** Takes a path with as many parts as its own. */
         boolean fits(List<String> requested) {
-            boolean fits = parts.size() == requested.size();
+            boolean fits = true;
             for (int i = 0; fits && i < parts.size(); i++) {
                 fits = fits(parts.get(i), requested.get(i));
             }
@@ -61,6 +63,10 @@ public final class RouteTable {
     }
 
     private final List<Route> routes = new ArrayList<>();
+
+    /** By the number of parts in their paths. */
+    private final Map<Integer, List<Route>> byDepth = new HashMap<>();
+
     private final Offload offload;
     private final Gzip gzip;
 
@@ -82,8 +88,10 @@ public final class RouteTable {
             Permission permission, String route, Endpoint endpoint, List<String> parameters, boolean takesBody) {
         String[] words = route.split(" ", 2);
         List<String> methods = List.of(words[0].split(",", -1));
-        routes.add(new Route(
-                permission, methods, words[1], RequestTarget.parse(words[1]).path(), parameters, takesBody, endpoint));
+        Route added = new Route(
+                permission, methods, words[1], RequestTarget.parse(words[1]).path(), parameters, takesBody, endpoint);
+        routes.add(added);
+        byDepth.computeIfAbsent(added.parts().size(), depth -> new ArrayList<>()).add(added);
     }
 
     /** Each method and path, such as {@code PUT /{index}}. */
@@ -103,7 +111,7 @@ public final class RouteTable {
         boolean pretty = !target.query().getOrDefault(PRETTY, "false").equals("false");
         String method = request.method().equals("HEAD") ? "GET" : request.method();
         Set<String> allowed = new TreeSet<>();
-        for (Route route : routes) {
+        for (Route route : byDepth.getOrDefault(target.path().size(), List.of())) {
             if (route.fits(target.path())) {
                 if (route.methods().contains(method)) {
                     return new Match(
