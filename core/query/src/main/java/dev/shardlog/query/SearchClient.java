@@ -17,6 +17,7 @@ import dev.shardlog.query.reads.RejectionFinder;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.Refresher;
 import dev.shardlog.query.routing.ReplicaSelector;
+import dev.shardlog.query.routing.Tails;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
@@ -24,9 +25,7 @@ import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The way to the indexers. It lives on a loop, and its calls never throw. They fail transiently when some shard cannot be covered. */
@@ -40,25 +39,14 @@ public final class SearchClient {
     private final DocumentClient documents;
 
     /** For a client that is in no zone. */
-    public SearchClient(
-            Loop loop,
-            Network network,
-            Metadata metadata,
-            Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
+    public SearchClient(Loop loop, Network network, Metadata metadata, Tails tails) {
         this(loop, network, metadata, tails, SearchMemory.ofThisHeap(HeapPool.unlimited()), "");
     }
 
     /**
-     * @param tails {@code LogReader::tails}
      * @param node where it runs
      */
-    public SearchClient(
-            Loop loop,
-            Network network,
-            Metadata metadata,
-            Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails,
-            SearchMemory memory,
-            String node) {
+    public SearchClient(Loop loop, Network network, Metadata metadata, Tails tails, SearchMemory memory, String node) {
         this.access = new Access(loop, network, metadata, node, tails);
         this.indexers = new ReplicaSelector(access, network);
         this.scatter = new Scatter(access, network);

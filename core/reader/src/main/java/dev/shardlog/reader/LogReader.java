@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -104,6 +105,11 @@ public final class LogReader implements TailSource {
      * does not answer, or is not confirmed to own it still.
      */
     public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
+        return tails(shards, claimed -> {});
+    }
+
+    /** @param claimed is told what a writer says, if that comes before the metadata has confirmed it */
+    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards, Consumer<Map<Integer, Long>> claimed) {
         ClusterState state = metadata.state();
         Map<Address, List<Integer>> byWriter = new LinkedHashMap<>();
         for (int shard : shards) {
@@ -115,15 +121,16 @@ public final class LogReader implements TailSource {
         }
         Map<Integer, Long> tails = new TreeMap<>();
         List<CompletableFuture<Done>> calls = new ArrayList<>();
-        byWriter.forEach((writer, owned) -> calls.add(confirm(writer, owned).handle((confirmed, unreachable) -> {
-            if (confirmed != null) {
-                tails.putAll(confirmed);
-            } else {
-                // A bug is no silent writer, and passes on.
-                var _ = Failure.of(unreachable);
-            }
-            return Done.DONE;
-        })));
+        byWriter.forEach((writer, owned) ->
+                calls.add(confirm(writer, owned, claimed).handle((confirmed, unreachable) -> {
+                    if (confirmed != null) {
+                        tails.putAll(confirmed);
+                    } else {
+                        // A bug is no silent writer, and passes on.
+                        var _ = Failure.of(unreachable);
+                    }
+                    return Done.DONE;
+                })));
         return Futures.all(calls).thenApply(done -> tails);
     }
 
@@ -131,7 +138,8 @@ public final class LogReader implements TailSource {
      * Asks the writer and the metadata at once. Having the writer ask takes a round trip more, but also works if only
      * the writer reaches the metadata, or if it is of a release that makes no claims.
      */
-    private CompletableFuture<Map<Integer, Long>> confirm(Address writer, List<Integer> shards) {
+    private CompletableFuture<Map<Integer, Long>> confirm(
+            Address writer, List<Integer> shards, Consumer<Map<Integer, Long>> claimed) {
         Supplier<CompletableFuture<Map<Integer, Long>>> inTurn = () -> writers.call(
                         writer, new ConfirmTails(shards), loop.timings().tailConfirmation())
                 .thenApply(ConfirmTails.Tails::tails);
@@ -141,7 +149,12 @@ public final class LogReader implements TailSource {
         CompletableFuture<ClusterState> state =
                 loop.within(loop.timings().tailConfirmation(), "reading the metadata", metadata.confirmed());
         return writers.call(writer, new ClaimTails(shards), loop.timings().tailConfirmation())
-                .thenCompose(claims -> state.thenApply(claims::confirmedBy))
+                .thenCompose(claims -> {
+                    if (!state.isDone()) {
+                        claimed.accept(claims.confirmedBy(metadata.state()));
+                    }
+                    return state.thenApply(claims::confirmedBy);
+                })
                 .exceptionallyCompose(error ->
                         Failure.of(error).kind() == Failure.Kind.RETRYABLE ? inTurn.get() : failedFuture(error));
     }

@@ -326,7 +326,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
-    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
+    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards, Consumer<Map<Integer, Long>> claimed) {
         boolean answers = shards.stream()
                 .noneMatch(shard -> silent.contains(state.shard(shard).owner()));
         return later(

@@ -183,7 +183,7 @@ class DeletingTest {
         rig.refresh("shop-2");
         aliases("{'add':{'index':'shop-1','alias':'shop'}}");
         SimNode node = rig.world.start("late");
-        SearchClient late = new SearchClient(node, node.network(), new FakeMetadata(rig, node), rig.logOf(node)::tails);
+        SearchClient late = new SearchClient(node, node.network(), new FakeMetadata(rig, node), rig.tailsFor(node));
         rig.world.runFor(Duration.ofSeconds(1));
         rig.cutFromMetadata.add("late");
         aliases("{'add':{'index':'shop-2','alias':'shop'}},{'remove':{'index':'shop-1','alias':'shop'}}");

@@ -71,7 +71,8 @@ class FreshnessTest {
     }
 
     @Test
-    void aGetOfAQuietShardDoesNotKeepAnEarlyAnswerThatLacksAWrite() {
+    void aGetDoesNotKeepAnEarlyAnswerThatLacksAWrite() {
+        rig.unclaimedWrites = 1;
         for (int get = 0; get < 3; get++) {
             assertThat(rig.get("shop", "a").at("/_source/n").intValue()).isOne();
         }

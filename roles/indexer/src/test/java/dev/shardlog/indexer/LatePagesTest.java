@@ -47,7 +47,7 @@ class LatePagesTest {
                 gateway,
                 gateway.network(),
                 new FakeMetadata(rig, gateway),
-                shards -> CompletableFuture.completedFuture(Map.of()),
+                (shards, claimed) -> CompletableFuture.completedFuture(Map.of()),
                 new SearchMemory(8 << 20),
                 "");
         rig.world.runFor(Duration.ofSeconds(1));

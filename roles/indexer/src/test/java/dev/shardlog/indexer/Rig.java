@@ -23,6 +23,7 @@ import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.names.IndexClient;
+import dev.shardlog.query.routing.Tails;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -82,6 +83,9 @@ final class Rig {
     boolean keepsWholeLog;
     long unreadablePosition = -1;
 
+    /** How many of each shard's last writes its claimed tail lacks, as if from a writer that was deposed unawares. */
+    int unclaimedWrites;
+
     /** By indexer, how the names of its workers start whose every task takes over a second. */
     final Map<String, String> slowWorkers = new TreeMap<>();
 
@@ -104,7 +108,7 @@ final class Rig {
                 new Settings("test", shards, replicas, partitions, 1000, expected), List.of(), "brokers"));
         IntStream.range(0, shards).forEach(shard -> log.add(new ArrayList<>()));
         gateway = world.start("gateway");
-        client = new SearchClient(gateway, gateway.network(), new FakeMetadata(this, gateway), logOf(gateway)::tails);
+        client = new SearchClient(gateway, gateway.network(), new FakeMetadata(this, gateway), tailsFor(gateway));
         indexes = new IndexClient(client.documents(), new IndexClient.Log() {
 
             @Override
@@ -312,7 +316,18 @@ final class Rig {
         assertThat(documents).isEqualTo(found.size());
     }
 
-    LogSource logOf(SimNode node) {
+    Tails tailsFor(SimNode node) {
+        LogSource source = logOf(node);
+        return (shards, claimed) -> {
+            Map<Integer, Long> claims = new TreeMap<>();
+            shards.forEach(shard ->
+                    claims.put(shard, Math.max(0L, log.get(shard).size() - unclaimedWrites)));
+            node.schedule(Duration.ofMillis(1), () -> claimed.accept(claims));
+            return source.tails(shards);
+        };
+    }
+
+    private LogSource logOf(SimNode node) {
         return new LogSource() {
             @Override
             public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {

@@ -53,7 +53,7 @@ class SearchMemoryTest {
                 gateway,
                 network,
                 new FakeMetadata(rig, gateway),
-                shards -> CompletableFuture.completedFuture(Map.of()),
+                (shards, claimed) -> CompletableFuture.completedFuture(Map.of()),
                 new SearchMemory(gatewayBytes),
                 "");
         rig.startAll()

@@ -85,7 +85,7 @@ final class SearchTier {
                                 node,
                                 node.network(),
                                 metadata(),
-                                shards -> completedFuture(Map.of()),
+                                (shards, claimed) -> completedFuture(Map.of()),
                                 new SearchMemory(1 << 30),
                                 name));
             }

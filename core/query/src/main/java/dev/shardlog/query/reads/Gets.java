@@ -5,7 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.messages.IndexerMessages;
+import dev.shardlog.query.messages.IndexerMessages.Found;
+import dev.shardlog.query.messages.IndexerMessages.GetDocument;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.ReplicaSelector;
 import dev.shardlog.runtime.Network;
@@ -15,61 +16,64 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a document from a replica that has applied its shard's confirmed tail. If the shard has been quiet, the replica
- * is asked while the tail is being confirmed, and its answer stands if it had come that far.
+ * Reads a document from a replica that has applied its shard's confirmed tail. The replica is asked as soon as the writer has
+ * claimed a tail, and its answer stands if it had come as far as the tail that is then confirmed.
  */
 final class Gets {
     /** The shards of one writer whose tails will be asked for when this turn of the loop ends. */
-    private record Round(Set<Integer> shards, CompletableFuture<Map<Integer, Long>> tails) {}
+    private record Round(
+            Set<Integer> shards,
+            CompletableFuture<Map<Integer, Long>> claimed,
+            CompletableFuture<Map<Integer, Long>> confirmed) {}
 
-    /** @param quiet whether the tail before was the same */
-    private record Seen(long tail, boolean quiet) {}
+    /** @param early the answer of a replica that was asked before the position was confirmed */
+    private record Tail(long position, @Nullable CompletableFuture<Found> early) {}
 
     private final Access access;
     private final ReplicaSelector replicas;
     private final Map<String, Round> rounds = new HashMap<>();
-    private final Map<Integer, Seen> seen = new HashMap<>();
 
     Gets(Access access, Network network) {
         this.access = access;
         this.replicas = new ReplicaSelector(access, network);
     }
 
-    CompletableFuture<IndexerMessages.Found> get(String scope, String id) {
+    CompletableFuture<Found> get(String scope, String id) {
         int shard = Write.shardOf(
                 Names.nameOf(scope), id, access.metadata.state().shards().size());
-        CompletableFuture<Long> confirmed = access.persist(() -> tailOf(shard));
-        Seen last = seen.get(shard);
-        CompletableFuture<IndexerMessages.Found> early = last != null && last.quiet()
-                ? ask(new IndexerMessages.GetDocument(shard, last.tail(), scope, id))
-                : null;
-        return confirmed.thenCompose(tail -> {
-            seen.put(shard, new Seen(tail, last != null && last.tail() == tail));
-            IndexerMessages.GetDocument get = new IndexerMessages.GetDocument(shard, tail, scope, id);
-            return early == null
-                    ? ask(get)
-                    : early.thenCompose(found -> found.applied() >= tail ? completedFuture(found) : ask(get));
-        });
-    }
-
-    private CompletableFuture<IndexerMessages.Found> ask(IndexerMessages.GetDocument get) {
-        return replicas.any(access.metadata.state().layout().replicasOf(get.shard()), again -> get);
+        LongFunction<CompletableFuture<Found>> ask = tail -> replicas.any(
+                access.metadata.state().layout().replicasOf(shard), again -> new GetDocument(shard, tail, scope, id));
+        return access.persist(() -> tailOf(shard, ask))
+                .thenCompose(tail -> tail.early() == null
+                        ? ask.apply(tail.position())
+                        : tail.early()
+                                .thenCompose(found -> found.applied() >= tail.position()
+                                        ? completedFuture(found)
+                                        : ask.apply(tail.position())));
     }
 
     /** Joins only a round that has not been sent, since an earlier answer might lack a write that this get must see. */
-    private CompletableFuture<Long> tailOf(int shard) {
+    private CompletableFuture<Tail> tailOf(int shard, LongFunction<CompletableFuture<Found>> ask) {
         Round round = rounds.computeIfAbsent(
                 access.metadata.state().shard(shard).owner(),
-                writer ->
-                        new Round(new TreeSet<>(), completedFuture(writer).thenComposeAsync(this::send, access.loop)));
+                writer -> new Round(
+                        new TreeSet<>(),
+                        new CompletableFuture<>(),
+                        completedFuture(writer).thenComposeAsync(this::send, access.loop)));
         round.shards().add(shard);
-        return round.tails().thenApply(tails -> Access.tailIn(tails, shard));
+        CompletableFuture<Found> early = round.claimed().thenCompose(tails -> ask.apply(Access.tailIn(tails, shard)));
+        return round.confirmed()
+                .thenApply(tails -> new Tail(
+                        Access.tailIn(tails, shard),
+                        round.claimed().getNow(Map.of()).containsKey(shard) ? early : null));
     }
 
     private CompletableFuture<Map<Integer, Long>> send(String writer) {
-        return access.tails.apply(
-                List.copyOf(requireNonNull(rounds.remove(writer)).shards()));
+        Round round = requireNonNull(rounds.remove(writer));
+        return access.tails.of(List.copyOf(round.shards()), round.claimed()::complete);
     }
 }

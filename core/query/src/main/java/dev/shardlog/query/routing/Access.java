@@ -32,14 +32,9 @@ public final class Access {
     public final Mappings mappings = new Mappings();
     public final NameResolver names;
 
-    public final Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails;
+    public final Tails tails;
 
-    public Access(
-            Loop loop,
-            Network network,
-            Metadata metadata,
-            String node,
-            Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
+    public Access(Loop loop, Network network, Metadata metadata, String node, Tails tails) {
         this.loop = loop;
         this.names = new NameResolver(loop, mappings);
         this.network = network;
@@ -109,7 +104,7 @@ public final class Access {
     }
 
     public CompletableFuture<Map<Integer, Long>> tailsOf(List<Integer> shards) {
-        return persist(() -> tails.apply(shards).thenApply(found -> {
+        return persist(() -> tails.of(shards, claimed -> {}).thenApply(found -> {
             shards.forEach(shard -> tailIn(found, shard));
             return found;
         }));

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * What the endpoints need of the cluster besides its committed metadata and its indexers. It lives on the gateway's
@@ -41,7 +42,11 @@ public interface ClusterCalls {
     CompletableFuture<Excerpt> read(int shard, long from, int maxBytes, Duration wait);
 
     /** Each is at or past every write acknowledged before the call. Shards with no confirmed writer are absent. */
-    CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards);
+    CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards, Consumer<Map<Integer, Long>> claimed);
+
+    default CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
+        return tails(shards, claimed -> {});
+    }
 
     /** Whether a backend has the servers for a new segment. */
     boolean canPlace(String backend);

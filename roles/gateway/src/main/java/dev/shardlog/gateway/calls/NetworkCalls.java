@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Reaches the real cluster, through a router for writes and a reader for the log. */
@@ -84,8 +85,8 @@ public final class NetworkCalls implements ClusterCalls {
     }
 
     @Override
-    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
-        return reader.tails(shards);
+    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards, Consumer<Map<Integer, Long>> claimed) {
+        return reader.tails(shards, claimed);
     }
 
     @Override

@@ -2,11 +2,11 @@ package dev.shardlog.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.regex.Pattern;
 import dev.shardlog.runtime.Failure;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Finds a request's token: a bearer token, or a Basic password with any user name. */
 public final class Authorization {

@@ -2,7 +2,6 @@ package dev.shardlog.gateway.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.HashMap;
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Reply;
@@ -10,6 +9,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Offload;
 import dev.shardlog.runtime.Principal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,7 +91,8 @@ public final class RouteTable {
         Route added = new Route(
                 permission, methods, words[1], RequestTarget.parse(words[1]).path(), parameters, takesBody, endpoint);
         routes.add(added);
-        byDepth.computeIfAbsent(added.parts().size(), depth -> new ArrayList<>()).add(added);
+        byDepth.computeIfAbsent(added.parts().size(), depth -> new ArrayList<>())
+                .add(added);
     }
 
     /** Each method and path, such as {@code PUT /{index}}. */
