@@ -227,6 +227,14 @@ class Cluster:
         )
         return self._house(name, ip, zone)
 
+    def namesake(self, node):
+        """Another run of a node, with an empty disk and a new address. The cluster's list keeps the old one."""
+        ip, home = f"{SUBNET}{100 + len(self.network.holders)}", node.home.with_name(f"{node}-moved")
+        shutil.copytree(node.home, home, ignore=shutil.ignore_patterns("data", "log"))
+        (home / "node.yaml").write_text(re.sub(re.escape(node.ip) + r"\b", ip, (home / "node.yaml").read_text()))
+        self.network.add_host(ip)
+        return Node(node.name, ip, node.zone, home, node.launcher)
+
     def retire(self, node):
         with self.retiring:
             self.kill(node)

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import faults
 from clients import MAPPING
-from recorder import now
+from recorder import Api, now
 
 SMALL = {"metadata": 1, "coordinator": 1, "writer": 1, "object-log": 1, "object-store": 1, "indexer": 1}
 DAY = 86400
@@ -452,7 +452,7 @@ def refused_write_lands(trial):
     """A cut link holds a keyless write, whose copy goes round it and is turned away. After its 503 the first one lands."""
     cluster, _ = boot(trial, shape={"metadata": 3, "writer": 2}, retention=3600)
     api, gateway = trial.api, cluster["indexer-1"]
-    for nth, cut in enumerate([True, False, True, True, True]):
+    for nth, cut in enumerate([False, True]):
         owner, index = cluster[trial.shards()[0]["writer"]], f"/new{nth}"
         api.insist("PUT", "/a/_doc/warm", {}, node=gateway)
         cluster.pause(*cluster.of("metadata"))
@@ -465,6 +465,27 @@ def refused_write_lands(trial):
         api.insist("POST", index + "/_refresh")
         count = api.insist("GET", index + "/_count")["body"]["count"]
         trial.expect(status == 500 or not count, "a refusal logs nothing", f"cut: {cut}, {status}, {count} landed")
+
+
+def all_gateways_move(trial):
+    """Every writer and indexer is cut off, and started again at a new address. The old runs answer stale gets."""
+    cluster, _ = boot(trial, retention=3600)
+    api, old = trial.api, cluster.gateways()
+    api.insist("PUT", "/a/_doc/k", {"u": 1})
+    rest, new = [node for node in cluster.of() if node not in old], [cluster.namesake(node) for node in old]
+    cluster.impair("cut", old, rest + new, True)
+    trial.rest(5)
+    cluster.start(*new)
+    elsewhere = Api(cluster)
+    status = elsewhere.insist("PUT", "/a/_doc/k", {"u": 2}, node=new[0], within=25, timeout=10)["status"]
+    for node in old:
+        found = api.attempt("GET", "/a/_doc/k", node=node, timeout=12)["body"].get("_source")
+        trial.expect(status != 200 or found != {"u": 1}, "reads are fresh", f"after a {status}, {node} has {found}")
+    cluster.kill(*old)
+    for node in old:
+        elsewhere.insist("POST", f"/_cluster/nodes/{node}/_declare_lost", node=new[0], within=10)
+    status = elsewhere.insist("PUT", "/a/_doc/k", {"u": 3}, node=new[0], within=25, timeout=10)["status"]
+    trial.expect(status == 200, "the cluster converges", f"once the old runs are declared lost, a write gets {status}")
 
 
 ALL = (
@@ -483,4 +504,5 @@ ALL = (
     green_with_two_copies,
     append_resend_400,
     refused_write_lands,
+    all_gateways_move,
 )

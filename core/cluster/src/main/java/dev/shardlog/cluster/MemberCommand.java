@@ -22,6 +22,9 @@ public sealed interface MemberCommand extends Command {
                 throw Failure.conflict("another run of " + member.name() + " joined first");
             }
             Roster.admit(draft, member);
+            if (ServingNodes.isAnnounced(member)) {
+                ServingNodes.requireSponsorStays(draft.before, member);
+            }
             draft.members().put(member.name(), member);
             if (member.role() == Role.WRITER) {
                 Ownership.restart(draft, member.name());

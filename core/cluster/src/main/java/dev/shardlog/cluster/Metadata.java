@@ -41,6 +41,14 @@ public interface Metadata {
     CompletableFuture<ClusterState> sync();
 
     /**
+     * As {@link #sync}, but it works on a gateway that waits to join the {@link ServingNodes}, so that an operator can end that wait.
+     * Tell a client nothing of indexes by it.
+     */
+    default CompletableFuture<ClusterState> syncNodes() {
+        return sync();
+    }
+
+    /**
      * The state to answer a read by. It reflects every change that a client could know of before this call. Unlike {@link #sync}
      * it needs no leader, if all {@link ServingNodes} answer.
      */

@@ -67,6 +67,7 @@ public record TimelineJump(
         Eras.restart(draft, era);
         ArchiveState.restart(draft, timeline);
         Recoveries.add(draft, found.version());
+        ServingNodes.endRuns(draft);
         found.members().values().stream()
                 .filter(member -> member.role() == Role.OBJECT_LOG && member.incarnation() != 0)
                 .forEach(service -> draft.fences().add(service.incarnation()));

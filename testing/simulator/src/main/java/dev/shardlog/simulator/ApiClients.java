@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.cluster.Recoveries;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.testkit.World;
@@ -202,10 +203,15 @@ final class ApiClients {
         Optional.ofNullable(mirrors).ifPresent(each -> each.audit(replay));
         awaitGreenHealth();
         for (int shard = 0; shard < history.shards(); shard++) {
-            long drops = history.records(shard).stream()
+            List<JsonNode> logged = history.records(shard).stream()
                     .filter(record -> record.write().op() == Op.DROP
                             && record.write().index().equals(SCRATCH))
-                    .count();
+                    .map(record -> IndexModel.read(record.write()))
+                    .toList();
+            // A recovery that lacks a deletion makes it again from one shard's drop, and so repeats that drop.
+            long drops = Recoveries.of(cluster.state()).jumps().isEmpty()
+                    ? logged.size()
+                    : Set.copyOf(logged).size();
             History.check(drops <= deletions, "a request deletes an index at most once", shard, drops);
             requireAgreement(http, shard);
         }

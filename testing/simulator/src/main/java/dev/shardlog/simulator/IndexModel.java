@@ -25,6 +25,7 @@ final class IndexModel {
     private final Map<String, Map<String, List<Version>>> indexes = new TreeMap<>();
     private final Map<Integer, NavigableMap<Long, String>> changes = new HashMap<>();
     private final Set<String> rejections = new TreeSet<>();
+    private final Set<String> drops = new TreeSet<>();
 
     IndexModel(History history) {
         for (int shard = 0; shard < history.shards(); shard++) {
@@ -51,6 +52,10 @@ final class IndexModel {
         Version absent = new Version(record.position(), null, 0);
         NavigableMap<Long, String> changed = changes.computeIfAbsent(shard, first -> new TreeMap<>());
         if (write.op() == Op.DROP) {
+            // As the manual tells consumers, a second drop with the same doc changes nothing.
+            if (!drops.add(shard + "/" + write.index() + "/" + read(write))) {
+                return;
+            }
             changed.put(record.position(), describe(record.position(), write.index(), null, null));
             index.forEach((id, versions) -> {
                 if (Write.shardOf(write.index(), id, shards) == shard) {

@@ -3,12 +3,11 @@ package dev.shardlog.simulator;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.cluster.Member;
-import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.feed.MetadataProtocol.AskSeen;
-import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.testkit.Wires;
+import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +43,18 @@ class ReadsWithoutMetadataTest {
         Http.Answer answer = ask(node, "GET /shop/_search", "");
         answer.require(answer.isOk(), "a search is answered");
         return answer.json().at("/hits/hits/0/_source/n").asInt();
+    }
+
+    /** As the command does. */
+    private void declareLost(String gateway, String name) {
+        for (String route : List.of("GET /_cluster/version", "POST /_cluster/nodes/" + name + "/_declare_lost")) {
+            Http.Answer answer = ask(gateway, route, "");
+            answer.require(answer.isOk(), "a node that has not joined takes a declaration");
+        }
+    }
+
+    private void moveServers() {
+        servers().forEach(name -> cluster.move(name, World.addressOf("elsewhere-" + name)));
     }
 
     private void killMetadata() {
@@ -140,11 +151,8 @@ class ReadsWithoutMetadataTest {
         assertThat(ask(added, "PUT /other", "").isOk()).isFalse();
         assertThat(ask(added, "GET /_cluster/health", "").json().toString()).contains(added + " is new");
 
-        for (String name : old) {
-            cluster.node(name).kill();
-            Member member = cluster.state().members().get(name);
-            scene.world.await(scene.clients.commit(new MemberCommand.Judge(name, member.incarnation(), Liveness.LOST)));
-        }
+        old.forEach(name -> cluster.node(name).kill());
+        old.forEach(name -> declareLost(added, name));
         scene.until(
                 "it has every shard",
                 () -> cluster.state().shards().stream()
@@ -163,5 +171,36 @@ class ReadsWithoutMetadataTest {
                 .drop(message ->
                         message.request() instanceof AskSeen && message.to().equals(added));
         assertThat(ask("writer-1", "GET /shop/_count", "").isTransient()).isTrue();
+    }
+
+    /** The cluster cannot tell this from namesakes of nodes that still run, cut off together. */
+    @Test
+    void whenAllMoveAtOnceNoneJoinsUntilTheLastIsDeclaredLost() {
+        servers().forEach(name -> cluster.node(name).kill());
+        moveServers();
+        servers().forEach(cluster::reboot);
+        scene.runMillis(15_000);
+
+        assertThat(servers())
+                .noneMatch(name -> cluster.state().members().get(name).up());
+        assertThat(ask("writer-1", "PUT /old/_doc/a?refresh=true", "{}").isOk()).isFalse();
+
+        assertThat(ServingNodes.sponsors(cluster.state())).hasSize(1);
+        String last = ServingNodes.sponsors(cluster.state()).getFirst().name();
+        assertThat(ask("writer-1", "GET /_cluster/health", "").json().toString())
+                .contains("'declare-lost' of " + last);
+        declareLost("writer-1", last);
+        cluster.awaitGreen();
+        assertThat(searchAt("indexer-1")).isEqualTo(1);
+    }
+
+    @Test
+    void afterARecoveryAllMayMoveAtOnce() {
+        StoppedCluster stopped = ClusterRecoveryTest.losing(scene, Role.METADATA);
+        stopped.recover(ClusterRecoveryTest.NO_LOSS);
+        moveServers();
+        ClusterRecoveryTest.start(scene, stopped);
+
+        assertThat(searchAt("indexer-1")).isEqualTo(1);
     }
 }

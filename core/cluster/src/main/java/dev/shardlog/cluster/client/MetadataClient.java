@@ -7,6 +7,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Eras;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
@@ -174,7 +175,8 @@ public final class MetadataClient implements Metadata {
                                         patience,
                                         "fetching the metadata",
                                         confirm(new Served<>(served.member(), outcome.delta()), since, seen.version())
-                                                .thenCompose(this::handOver))
+                                                .thenCompose(now ->
+                                                        judgesNode(command) ? completedFuture(now) : handOver(now)))
                                 .thenCompose(now ->
                                         refusal == null ? completedFuture(now) : failedFuture(refusal.failure()));
                     });
@@ -184,6 +186,11 @@ public final class MetadataClient implements Metadata {
     @Override
     public CompletableFuture<ClusterState> sync() {
         return askLeader().thenCompose(this::handOver);
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> syncNodes() {
+        return askLeader();
     }
 
     @Override
@@ -207,6 +214,15 @@ public final class MetadataClient implements Metadata {
                         () -> !loop.hasElapsed(startNs, timings.metadataCall()),
                         () -> seenServer.isAskedIn(state()) ? Done.now() : peers.findSponsor(state))
                 .thenApply(done -> state);
+    }
+
+    /** That changes no read, and is how an operator ends the wait for a sponsor. */
+    private static boolean judgesNode(Command command) {
+        return switch (command) {
+            case Command.Ordered ordered -> judgesNode(ordered.command());
+            case Command.Signed signed -> judgesNode(signed.command());
+            default -> command instanceof MemberCommand.Judge;
+        };
     }
 
     /** See {@link ServingNodes}. */

@@ -59,6 +59,11 @@ public final class Surveyor {
         return metadata.sync().thenApply(Surveyor::created);
     }
 
+    /** The same by {@link Metadata#syncNodes}. */
+    public CompletableFuture<ClusterState> syncedNodes() {
+        return metadata.syncNodes().thenApply(Surveyor::created);
+    }
+
     /** Never fails. Each writer is asked apart, so that a silent one hides only its own shards. */
     public CompletableFuture<Map<Integer, Long>> tails(ClusterState state, List<Integer> shards) {
         Map<String, List<Integer>> byOwner = new TreeMap<>();
@@ -92,7 +97,7 @@ public final class Surveyor {
     public CompletableFuture<Survey> survey() {
         CompletableFuture<Optional<Map<String, Condition>>> conditions = conditions();
         CompletableFuture<Optional<ClusterState>> readable = attempt(METADATA_WAIT, metadata.confirmed());
-        return attempt(METADATA_WAIT, metadata.sync()).thenCompose(synced -> {
+        return attempt(METADATA_WAIT, metadata.syncNodes()).thenCompose(synced -> {
             ClusterState state = synced.orElseGet(metadata::state);
             CompletableFuture<Map<Integer, Long>> tails =
                     tails(state, synced.isPresent() ? state.shardNumbers() : List.of());

@@ -75,7 +75,7 @@ public final class ClusterEndpoints {
     }
 
     public CompletableFuture<Reply> version(ApiCall call) {
-        return (call.flag("local", false) ? completedFuture(metadata.state()) : surveyor.synced())
+        return (call.flag("local", false) ? completedFuture(metadata.state()) : surveyor.syncedNodes())
                 .thenApply(state -> Replies.ok(new MetadataVersion(state.version())));
     }
 
@@ -118,7 +118,7 @@ public final class ClusterEndpoints {
 
     /** Recovery stops waiting for a lost node's copies, so one that still sends heartbeats cannot be declared. */
     private CompletableFuture<Reply> recordLost(ApiCall call, String name, boolean isKnownSilent) {
-        return surveyor.synced().thenCompose(state -> {
+        return surveyor.syncedNodes().thenCompose(state -> {
             Member member = state.members().get(name);
             if (member == null) {
                 throw new Failure(Failure.Kind.NOT_FOUND, "no node '" + name + "' has joined the cluster");

@@ -152,7 +152,12 @@ final class Diagnosis {
         state.members().values().stream()
                 .filter(member -> ServingNodes.isAnnounced(member) && !state.hasLeft(member.name()))
                 .forEach(member -> reasons.add(member.name()
-                        + " is new, and joins once another writer or indexer answers it, or all are declared lost"));
+                        + " is new, and joins once another writer or indexer answers it, or after 'declare-lost' of "
+                        + String.join(
+                                ", ",
+                                ServingNodes.sponsors(state).stream()
+                                        .map(Member::name)
+                                        .toList())));
         reasons.addAll(Losses.of(state));
         reasons.addAll(archiveTrouble());
         reasons.addAll(exposure());
