@@ -38,4 +38,4 @@ No small way is sound. Each was worked through on paper, and none was built:
 **A new field that is in the log** still stops its shard's other indexes: one from `_append` or the Java client, or from the first 1.5 s of an outage. Refusing those would stop a log that promises to take writes.
 Applying other indexes meanwhile needs a position for each index in checkpoints, snapshots and shared segments. Setting the record aside in a note needs no less, since two replicas at one position would then differ (O7), and share segments.
 Both ways were read through a second time, and neither was built. Holding an `_append` as a document write is held would be small, but breaks W3 for a feed whose index no indexer has made yet, and misses the Java client.
-The case's control fails too, at its search, which has needed the metadata since [wrong-5](wrong-5.md). Its writes get 200.
+Its searches no longer [need the metadata](../reads-without-metadata.md).
