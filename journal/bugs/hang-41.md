@@ -11,7 +11,7 @@ Found by a tester (a model), with firewall rules between real processes.
 **Fix.** `NodeDetours` wraps a node's network, and takes any request to a writer or an indexer through a third node. That node passes bytes on, so it needs no message for each kind of request, and coordinators can help too.
 
 - An indexer may rightly hold a call for seconds, so silence only starts a ping. Other ways are tried once that is unanswered too.
-- Open calls are sent again by the new way. Otherwise the first search after a cut waits out its 10 s.
+- Open reads are sent again by the new way, and appends by their router ([loss-60](loss-60.md)). Otherwise the first search after a cut waits out its 10 s.
 
 **Wrong guess.** That writes needed nothing, since clients have detours. In 7 of the first 60 seeds of `LinkTrial`, a gateway's document writes got 500: it reached no writer at all. Its router now has the same wrapper.
 

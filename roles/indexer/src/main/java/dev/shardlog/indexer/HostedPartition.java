@@ -336,10 +336,6 @@ final class HostedPartition {
                         replica.isShortOfRoom()));
     }
 
-    boolean isBehind() {
-        return replica != null && replica.lag().isBehind();
-    }
-
     boolean isServing() {
         return replica != null && replica.lag().hasCaughtUp();
     }

@@ -73,7 +73,6 @@ public final class Indexer {
     private final HostedPartitions hosted;
 
     private boolean warm = true;
-    private boolean behind;
     private volatile boolean searched;
 
     public Indexer(
@@ -129,7 +128,7 @@ public final class Indexer {
         });
         this.searches = new Searches(
                 around,
-                new SearchWorkers(loop, tuning.searchWorkers(), () -> behind),
+                new SearchWorkers(loop, tuning.searchWorkers()),
                 new SearchMemory(tuning.searchBytes(), around.memory().pool()));
         around.memory().lendTo(bytes -> {
             // Searches read most things only once from the files.
@@ -243,7 +242,6 @@ public final class Indexer {
         around.memory().balance();
         List<HostedPartition> holdings = hosted.tick(state);
         List<HostedPartition> asked = holdings.stream().filter(hosted::isAsked).toList();
-        behind = asked.stream().anyMatch(HostedPartition::isBehind);
         Map<String, Long> figures = new TreeMap<>(around.exchange().figures());
         figures.putAll(around.log().figures());
         figures.putAll(hosted.figures());

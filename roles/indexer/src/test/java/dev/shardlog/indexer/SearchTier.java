@@ -154,7 +154,7 @@ final class SearchTier {
                 new Class<?>[] {Loop.class},
                 (proxy, method, arguments) ->
                         method.getReturnType() == Worker.class ? worker : method.invoke(node, arguments));
-        SearchWorkers workers = new SearchWorkers(loop, 2, () -> false);
+        SearchWorkers workers = new SearchWorkers(loop, 2);
         node.network().serve(IndexerMessages.SearchPartitions.class, search -> {
             String token = search.asker().token();
             double meanNs =

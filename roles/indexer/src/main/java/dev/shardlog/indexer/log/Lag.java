@@ -212,7 +212,7 @@ public final class Lag {
     }
 
     /** Whether it is well on the way to lagging, for want of writes that it knows of. */
-    public boolean isBehind() {
+    private boolean isBehind() {
         return tails.size() == shards.size() && probeMillis() > TOLERATED.toMillis() / 2;
     }
 

@@ -11,14 +11,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The workers that run searches. Each token has a queue, and the queues share the workers' time evenly.
  *
  * <p>A search cannot be interrupted, so sharing is not enough to keep others quick. There are also background workers, whose
- * threads give way to all others. Only those run a token that is overloaded or costly, or any while indexing is behind.
+ * threads give way to all others. Only those run a token that is overloaded or costly. Indexing that is behind slows the feeds, not the searches.
  */
 public final class SearchWorkers {
     private static final int MAX_QUEUED_PER_WORKER = 256;
@@ -33,7 +32,6 @@ public final class SearchWorkers {
 
     private final Loop loop;
     private final int count;
-    private final BooleanSupplier indexingIsBehind;
     private final Map<String, SearchQueue> queues = new LinkedHashMap<>();
 
     /** The last to finish comes first, since its caches are warm. */
@@ -45,10 +43,9 @@ public final class SearchWorkers {
     private double turnNs;
 
     /** There are {@code count} ordinary workers, and twice as many in the background. */
-    public SearchWorkers(Loop loop, int count, BooleanSupplier indexingIsBehind) {
+    public SearchWorkers(Loop loop, int count) {
         this.loop = loop;
         this.count = count;
-        this.indexingIsBehind = indexingIsBehind;
         for (int worker = 0; worker < count; worker++) {
             idle.add(loop.worker("search-" + worker));
         }
@@ -142,7 +139,7 @@ public final class SearchWorkers {
             CompletableFuture<Worker> late = queue.waiting.removeFirst().worker();
             loop.execute(() -> late.completeExceptionally(Load.refusal()));
         }
-        boolean yields = queue.load().standing() || queue.costly || indexingIsBehind.getAsBoolean();
+        boolean yields = queue.load().standing() || queue.costly;
         if (queue.waiting.isEmpty() || (queue.costly && queue.running >= Math.max(1, count / 8))) {
             return null;
         }

@@ -17,8 +17,7 @@ class SearchWorkersTest {
     private final World world = new World(1);
     private final SimNode node = world.start("indexer");
     private final AtomicInteger ran = new AtomicInteger();
-    private boolean behind;
-    private final SearchWorkers workers = new SearchWorkers(node, 4, () -> behind);
+    private final SearchWorkers workers = new SearchWorkers(node, 4);
 
     /** Those that got a worker at once run. The others are too late when one is free. */
     private int searchesThatOutliveAStall() {
@@ -40,12 +39,6 @@ class SearchWorkersTest {
     void searchesThatWaitedTooLongAreRefusedUnrun() {
         assertThat(searchesThatOutliveAStall()).isEqualTo(4);
         assertThat(world.await(workers.of("shop").run(ran::incrementAndGet))).isEqualTo(5);
-    }
-
-    @Test
-    void onlyTheBackgroundWorkersRunWhileIndexingIsBehind() {
-        behind = true;
-        assertThat(searchesThatOutliveAStall()).isEqualTo(8);
     }
 
     @Test
