@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Checks liveness while one link has failed, between two nodes or between two of three zones, in one direction or both. No get,
- * search or write through any node may fail, and none may wait for over 2 s.
+ * search or write through any node may fail, and none may wait for over 2 s. In odd seeds, what the link held arrives when it heals.
  */
 public final class LinkTrial {
     /** Longer than a replica takes to count itself as cut off from the log. */
@@ -51,7 +51,7 @@ public final class LinkTrial {
         NetworkPartition link = draw(cluster);
         story += ", led by " + cluster.leader() + ", " + link;
         try {
-            Runnable heal = link.impose(cluster);
+            Runnable heal = seed % 2 == 0 ? link.impose(cluster) : link.imposeAsDelay(cluster);
             writes.forgetWaits();
             if (idle) {
                 world.runFor(Duration.ofSeconds(2));

@@ -81,7 +81,15 @@ public record NetworkPartition(Set<String> from, Set<String> to, boolean bothWay
 
     /** Starts to drop what crosses it, and returns what heals it. */
     public Runnable impose(SimCluster cluster) {
-        Wires.Rule messages = cluster.world().wires().drop(message -> cuts(message.from(), message.to()));
+        return impose(cluster, cluster.world().wires().drop(message -> cuts(message.from(), message.to())));
+    }
+
+    /** As {@link #impose}, but what was sent meanwhile arrives once it heals, as over a connection that has stayed open. */
+    Runnable imposeAsDelay(SimCluster cluster) {
+        return impose(cluster, cluster.world().wires().hold(message -> cuts(message.from(), message.to())));
+    }
+
+    private Runnable impose(SimCluster cluster, Wires.Rule messages) {
         SimBucket.Rule calls = cluster.bucket().hold(call -> !connects(call.node(), BUCKET));
         return () -> {
             messages.lift();
