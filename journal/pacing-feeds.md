@@ -17,6 +17,8 @@
   A backlog of 3 s of work now starts the limit after 0.1 s, and a writer that finds one asks at once.
 - **That a window in seconds finds the best rate.** It settles where the stage's latency equals the window. On a machine with six runnable threads for each core, a segment took about a second however small it was,
   and three feeds sank from 3,700 to 500 writes a second. So indexing limits nothing while under 4 MiB of text waits.
+- **That a short window is enough by itself.** With 0.15 s, model replicas that report every 0.25 s, as on a starved machine, gave feeds 63% of their speed. A window now also covers the time between reports.
+- **That a producer's own backoff will do.** In the cold start of `worst-day.json` on 16 cores, 80 tills with none resent up to 68,000 refused entries a second. A paced entry now rests for at least 50 ms.
 
 ## What is measured
 

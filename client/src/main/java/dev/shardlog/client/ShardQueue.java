@@ -31,6 +31,9 @@ final class ShardQueue {
     /** A paced shard has work for a fraction of a second, so after a longer pause its indexers would be idle. */
     private static final Duration LONGEST_PACED_PAUSE = Duration.ofMillis(100);
 
+    /** Its writer makes room no more often than this, so a producer with no backoff would only flood it with resends. */
+    private static final Duration LEAST_PACED_PAUSE = Duration.ofMillis(50);
+
     /**
      * One sending of an entry.
      *
@@ -271,7 +274,7 @@ final class ShardQueue {
             goBack();
             long pauseNs =
                     Math.min(options.maxBackoff().toNanos(), options.backoff().toNanos() << Math.min(failures++, 20));
-            pauseNs = paced ? Math.min(pauseNs, LONGEST_PACED_PAUSE.toNanos()) : pauseNs;
+            pauseNs = paced ? Math.clamp(pauseNs, LEAST_PACED_PAUSE.toNanos(), LONGEST_PACED_PAUSE.toNanos()) : pauseNs;
             pauseNs -= options.jitter() ? loop.random().nextLong(pauseNs / 2 + 1) : 0;
             pause = loop.schedule(Duration.ofNanos(pauseNs), this::resume);
             router.paused(this);

@@ -50,8 +50,9 @@ final class BacklogWindow {
     /**
      * @param tail the end of the released writes
      * @param next the end of all that have a position
+     * @param gap the time between reports
      */
-    void update(long position, boolean busy, long tail, long next, long nowNs) {
+    void update(long position, boolean busy, long tail, long next, Duration gap, long nowNs) {
         recentTails.addLast(new Tail(tail, nowNs));
         while (nowNs - recentTails.getFirst().atNs() >= toleratedNs) {
             due = recentTails.removeFirst().position();
@@ -67,7 +68,7 @@ final class BacklogWindow {
         updatedNs = nowNs;
 
         unreleased = unreleased * kept + (double) (next - tail) * (1 - kept);
-        long window = capacityIn(target) + (long) unreleased;
+        long window = capacityIn(target.plus(gap)) + (long) unreleased;
         // While a larger backlog drains, feeds get half of the progress, so that none stands still for that long.
         limit = Math.max(position + window, Math.min(limit + progress / 2, next + window));
     }

@@ -17,7 +17,11 @@ final class ShardPace {
     /** Gets and changes of numbers wait for the applying. */
     private static final Duration APPLY_TOLERATED = Duration.ofMillis(1500);
 
-    private static final Duration APPLY_TARGET = Duration.ofMillis(150);
+    private static final Duration APPLY_TARGET = Duration.ofMillis(100);
+
+    /** A window also covers the time until the next report, up to this. Otherwise replicas on a busy machine would run dry. */
+    private static final long LONGEST_GAP_NS = Duration.ofMillis(400).toNanos();
+
     private static final Duration SEARCH_TOLERATED = Duration.ofSeconds(3);
     private static final Duration SEARCH_TARGET = Duration.ofSeconds(1);
     private static final long CALM_NS = Duration.ofSeconds(5).toNanos();
@@ -42,7 +46,8 @@ final class ShardPace {
 
     private static final double LEAST_RESERVE_PER_SECOND = 20;
 
-    private record Copy(Progress progress, long heardNs, long movedNs, long fedNs) {}
+    /** @param gapNs between its last two reports */
+    private record Copy(Progress progress, long heardNs, long gapNs, long movedNs, long fedNs) {}
 
     private record Windows(BacklogWindow applied, BacklogWindow searchable) {}
 
@@ -65,12 +70,19 @@ final class ShardPace {
 
     /** @param tail the end of the shard's released writes when the indexer was asked */
     void hear(String indexer, Progress progress, long tail, long nowNs) {
-        Copy last = copies.getOrDefault(indexer, new Copy(progress, nowNs, nowNs, nowNs));
+        Copy last = copies.getOrDefault(indexer, new Copy(progress, nowNs, 0, nowNs, nowNs));
         boolean applies = progress.applied() != last.progress().applied();
         boolean moved =
                 applies || progress.searchable() != last.progress().searchable() || progress.searchable() >= tail;
         boolean fed = applies || progress.busy() || progress.applied() >= tail;
-        copies.put(indexer, new Copy(progress, nowNs, moved ? nowNs : last.movedNs(), fed ? nowNs : last.fedNs()));
+        copies.put(
+                indexer,
+                new Copy(
+                        progress,
+                        nowNs,
+                        nowNs - last.heardNs(),
+                        moved ? nowNs : last.movedNs(),
+                        fed ? nowNs : last.fedNs()));
     }
 
     /** Whether there is nothing to ask the replicas until the shard gets another write. */
@@ -108,8 +120,10 @@ final class ShardPace {
                     new BacklogWindow(SEARCH_TOLERATED, SEARCH_TARGET, searchable, nowNs));
             updatedNs = nowNs;
         }
-        windows.applied().update(applier.applied(), applier.busy(), tail, next, nowNs);
-        windows.searchable().update(searchable, true, tail, next, nowNs);
+        Duration gap =
+                Duration.ofNanos(copies.values().stream().mapToLong(Copy::gapNs).reduce(LONGEST_GAP_NS, Math::min));
+        windows.applied().update(applier.applied(), applier.busy(), tail, next, gap, nowNs);
+        windows.searchable().update(searchable, true, tail, next, gap, nowNs);
         boolean wasSwamped = swamped;
         mostTail = applier.applied()
                 + Math.max(LEAST_FLOOD_WRITES, windows.applied().capacityIn(FLOOD));

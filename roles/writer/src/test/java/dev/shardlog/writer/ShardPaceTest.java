@@ -31,6 +31,8 @@ class ShardPaceTest {
     private final ShardPace pace = new ShardPace();
     private final Replica first = new Replica("first");
     private final List<Replica> replicas = List.of(first, new Replica("second"));
+    private int stepsPerReport = 1;
+    private boolean reports;
     private long tail;
     private long nowNs;
 
@@ -40,6 +42,7 @@ class ShardPaceTest {
         for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
             nowNs += 1_000_000_000 / STEPS_PER_SECOND;
             pace.update(tail, tail, nowNs);
+            reports = step % stepsPerReport == 0;
             replicas.forEach(this::work);
             for (int sent = 0; sent < perSecond / STEPS_PER_SECOND && pace.admits(tail); sent += ENTRY_WRITES) {
                 tail += ENTRY_WRITES;
@@ -55,7 +58,7 @@ class ShardPaceTest {
         replica.applied = Math.min(tail, replica.applied + (busy ? replica.appliesPerSecond / STEPS_PER_SECOND : 0));
         replica.applied = Math.min(replica.applied, replica.searchable + replica.roomForText);
         boolean shortOfRoom = replica.applied - replica.searchable > replica.roomForText / 4 * 3;
-        if (replica.answers) {
+        if (replica.answers && reports) {
             pace.hear(
                     replica.name,
                     new Progress(0, replica.applied, replica.searchable, busy, replica.hasText, shortOfRoom),
@@ -76,6 +79,14 @@ class ShardPaceTest {
 
         assertThat(feed(3 * SPEED, 600)).isBetween(SPEED * 95L / 100, SPEED * 101L / 100);
         assertThat(tail - first.applied).isLessThan(SPEED);
+    }
+
+    @Test
+    void replicasWhoseReportsComeSeldomDoNotRunDry() {
+        stepsPerReport = 5;
+        feed(3 * SPEED, 20);
+
+        assertThat(feed(3 * SPEED, 60)).isGreaterThan(SPEED * 85L / 100);
     }
 
     @Test
