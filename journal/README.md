@@ -149,6 +149,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Spot measurements](spot-measurements.md) | Loading a file, and following the runbook under load |
 | [The Java client's HTTP](http-client.md) | Netty connections in place of the JDK's client |
 | [A quarter of the storefront](storefront-quarter.md) | The first speed work in a whole cluster, beside 0.4.0 |
+| [One partition on real machines](one-partition-on-machines.md) | What the network costs, before the full size is tried |
 | [Many changes at once](working-side-by-side.md) | What a shared machine cost |
 
 ## Bugs
