@@ -3,7 +3,6 @@ package dev.shardlog.node.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.cluster.Member;
-import dev.shardlog.cluster.Role;
 import dev.shardlog.node.NodeMain;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.ClusterOptions;
@@ -32,8 +31,8 @@ final class NodeProcesses {
     private static final String DETACH = System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup";
 
     /**
-     * Twenty JVMs that restart at once would starve their parent, which has a load to send on time. They stay in its
-     * session, because Linux shares the CPU evenly among sessions, however nice their processes are.
+     * Twenty JVMs that restart at once would starve their parent, which has a load to send on time. Attached nodes always stay
+     * in its session. Linux shares the CPU evenly among sessions, so each thread of a busy node would get the least.
      */
     private static final List<String> YIELD = List.of("nice", "-n", "10");
 
@@ -49,11 +48,7 @@ final class NodeProcesses {
 
     long start(ClusterFile.Entry node, ClusterOptions cluster, LocalCluster.Lifetime lifetime) throws IOException {
         boolean attach = lifetime == LocalCluster.Lifetime.THIS_PROCESS;
-        List<String> command = new ArrayList<>(attach && cluster.allowFaults() ? YIELD : List.of(DETACH));
-        if (node.role() == Role.INDEXER) {
-            // Refreshes come in bursts that fill every core, and acknowledgements should not queue behind them.
-            command.addAll(List.of("nice", "-n", "5"));
-        }
+        List<String> command = new ArrayList<>(!attach ? List.of(DETACH) : cluster.allowFaults() ? YIELD : List.of());
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvm.of(node.role(), cluster));
         command.add("-D" + NodeMain.ATTACHED + "=" + attach);
