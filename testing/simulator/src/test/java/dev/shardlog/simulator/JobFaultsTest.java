@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -100,6 +101,30 @@ class JobFaultsTest {
         assertThat(scene.ask("POST /shop/_append", request)).isEqualTo(scene.ask("POST /shop/_append", request));
         scene.ask("POST /shop/_refresh", "");
         assertThat(scene.found("shop")).isEqualTo(ledger);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"shop,409", "v1,200"})
+    void aDeletionByQueryThatTheSwapLeavesBehindSaysSo(String name, int status) {
+        JobScene scene = aliased(2);
+        scene.ask("POST /shop/_refresh", "");
+        Wires.Rule slow = scene.world
+                .wires()
+                .hold(message -> message.request() instanceof Append && message.from().equals("indexer-1"));
+        CompletableFuture<Http.Answer> deletion = new CompletableFuture<>();
+        scene.http.sendTo("indexer-1", "POST /" + name + "/_delete_by_query?q=*:*", "", null, deletion::complete);
+        scene.world.runUntil(Duration.ofSeconds(1), "its first writes", () -> slow.hits() > 0);
+        scene.http.sendTo("indexer-2", "PUT /_log/jobs/v2", "{\"reindex\":\"shop\"}", null, answer -> {});
+        scene.world.runUntil(
+                Duration.ofSeconds(5),
+                "the swap",
+                () -> Names.onlyIndex(scene.cluster.state(), "shop").equals("v2"));
+        slow.lift();
+
+        assertThat(scene.world.await(deletion).status()).isEqualTo(status);
+        assertThat(scene.found("shop")).isEqualTo(scene.stock);
+        scene.ask("POST /shop/_delete_by_query?q=*:*&refresh=true", "");
+        assertThat(scene.found("shop")).isEmpty();
     }
 
     @Test

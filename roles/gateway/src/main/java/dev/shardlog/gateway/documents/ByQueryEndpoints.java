@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Outcome;
@@ -14,6 +15,7 @@ import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
@@ -30,7 +32,9 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -109,6 +113,9 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
         private final long startNs = loop.nowNs();
         private final Map<Outcome.Kind, Long> counts = new EnumMap<>(Outcome.Kind.class);
 
+        /** The indexes whose hits it has written in place. */
+        private final Set<String> searched = new TreeSet<>();
+
         private final ArrayNode failures = Json.object().arrayNode();
         private final CompletableFuture<Done> finished = new CompletableFuture<>();
         private int status = 200;
@@ -150,12 +157,28 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
                     .thenCompose(done -> search.scrolling()
                             .close(call.caller().name(), List.of(id))
                             .handle((closed, error) -> done))
+                    .thenCompose(done -> searched.isEmpty()
+                            ? Done.now()
+                            : search.documents().access.read(this::requireNoneLeftBehind))
                     .thenCompose(done -> refreshes && written > 0
                             ? search.refresh(requireNonNullElse(request.destination(), request.indexes()))
                                     .thenApply(refreshed -> done)
                             : Done.now())
                     .exceptionally(this::stopFor)
                     .thenApply(done -> Replies.json(status, Json.write(summary(total))));
+        }
+
+        /** A reindex that swaps after this state copies all its writes. One that has swapped may have missed some. */
+        private Done requireNoneLeftBehind(ClusterState state) {
+            Aliases aliases = new AliasHistory().of(state);
+            for (String index : searched) {
+                if (aliases.byName().keySet().stream().anyMatch(alias -> aliases.wasCopied(alias, index))
+                        && !Names.indexes(state, request.indexes()).contains(index)) {
+                    throw Failure.conflict("a reindex has moved the alias away from [" + index
+                            + "] meanwhile, so its new index may lack these writes; send the request again");
+                }
+            }
+            return Done.DONE;
         }
 
         private CompletableFuture<ScrollPage> read(JsonReply reply) {
@@ -209,6 +232,9 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
                 return Done.now();
             }
             call.arrival().requireCaller();
+            if (request.destination() == null) {
+                hits.forEach(hit -> searched.add(hit.field("_index")));
+            }
             return log(hits, bytes).thenCompose(items -> {
                 int before = left.size();
                 for (int i = 0; i < items.size(); i++) {
