@@ -110,7 +110,8 @@ class JobFaultsTest {
         scene.ask("POST /shop/_refresh", "");
         Wires.Rule slow = scene.world
                 .wires()
-                .hold(message -> message.request() instanceof Append && message.from().equals("indexer-1"));
+                .hold(message ->
+                        message.request() instanceof Append && message.from().equals("indexer-1"));
         CompletableFuture<Http.Answer> deletion = new CompletableFuture<>();
         scene.http.sendTo("indexer-1", "POST /" + name + "/_delete_by_query?q=*:*", "", null, deletion::complete);
         scene.world.runUntil(Duration.ofSeconds(1), "its first writes", () -> slow.hits() > 0);

@@ -2,7 +2,9 @@ package dev.shardlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
@@ -16,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 /** An export and the feed of changes, through the HTTP API of a simulated cluster. */
 @Tag("slow")
 class MirrorTest {
-    private static final Duration RETENTION = Duration.ofSeconds(40);
+    private static final Duration RETENTION = Bases.LEAST_RETENTION;
 
     private final World world = new World(1);
     private final SimCluster cluster =
@@ -94,13 +96,34 @@ class MirrorTest {
     }
 
     @Test
+    void theChangesOfAnIndexThatIsForgottenAreRefusedAndNotLeftOut() {
+        http.await("PUT /_log/settings", "{\"changes\":\"true\"}");
+        http.await("PUT /_log/consumers/keeps-the-log", "");
+        http.await("PUT /other/_doc/1", "{}");
+        append(takeProducer(), write("upsert", "a", "{}"));
+        http.await("DELETE /stock", "");
+        http.await("PUT /other/_doc/2", "{}");
+        List<String> later = changesFrom(2);
+        assertThat(changesFrom(0)).hasSize(4);
+        world.runFor(Limits.KEY_LIFETIME.plusSeconds(15));
+        restartIndexersEmpty();
+
+        assertThat(http.await("GET /_log/shards/0/changes?from=0", "")
+                        .path("next")
+                        .intValue())
+                .isEqualTo(1);
+        assertThat(ask("GET /_log/shards/0/changes?from=1", "").status()).isEqualTo(410);
+        assertThat(changesFrom(2)).isEqualTo(later);
+    }
+
+    @Test
     void aReaderMayLagByTheRetentionThoughEveryReplicaHasBeenRebuilt() {
         http.await("PUT /_log/settings", "{\"changes\":\"true\"}");
         String producer = takeProducer();
         append(producer, write("upsert", "a", "{\"n\":0}"));
-        for (int second = 0; second < 120; second++) {
+        for (int step = 0; step < 120; step++) {
             append(producer, write("add", "a", "{\"n\":1}"));
-            world.runFor(Duration.ofSeconds(1));
+            world.runFor(RETENTION.dividedBy(40));
         }
         List<String> live = changesFrom(101);
 

@@ -163,6 +163,15 @@ public final class Effects {
             return outcome == null ? null : noted(turn, scope, outcome);
         }
 
+        /** Whether the next write is to a deleted index whose mapping has gone, so that what it once did cannot be told. */
+        public boolean isForgotten(Write write) throws IOException {
+            String scope = write.op().isForDocument() && !write.isOrphaned() ? notes.scopeOf(write.index()) : null;
+            return scope != null
+                    && mappingOf(scope) == null
+                    && Names.generationOf(scope)
+                            < Names.of(state, write.index()).generation();
+        }
+
         /** Ends the generations whose drops may have lain in a gap, which ends at this position. */
         public void crossGap(long to) throws IOException {
             for (Deletion deletion : Deletion.all(state).values()) {

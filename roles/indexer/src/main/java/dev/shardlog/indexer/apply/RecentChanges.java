@@ -53,10 +53,13 @@ public final class RecentChanges {
         this.mostBytes = mostBytes;
     }
 
-    /** As {@link Effects.ShardEffects#apply}. */
+    /** As {@link Effects.ShardEffects#apply}. It tells nothing of the position of a forgotten write. */
     public @Nullable Outcome apply(Effects.ShardEffects effects, Notes notes, int shard, LogRecord record)
             throws IOException {
         Write write = record.write();
+        if (effects.isForgotten(write)) {
+            return effects.apply(record);
+        }
         String scope = notes.scopeOf(write.index());
         StoredDocument old = scope != null && write.op().isForDocument() ? documents.locate(scope, write.id()) : null;
         long oldVersion = old == null ? -1 : old.version();

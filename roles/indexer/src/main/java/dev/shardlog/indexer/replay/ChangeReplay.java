@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * It lives on the loop.
  */
 final class ChangeReplay {
+    /** The {@link Failure#label} for a position that no replay can tell of. This one stays sound. */
+    static final String FORGOTTEN = "forgotten";
+
     private static final int SKIPPED_BYTES = 1 << 20;
     private static final int GUESSED_RECORD_BYTES = 512;
     private static final Duration METADATA_PAUSE = Duration.ofMillis(200);
@@ -171,6 +174,12 @@ final class ChangeReplay {
             if (record.position() >= asked.until() || changes.addedBytes() - keptBefore >= RecentChanges.PAGE_BYTES) {
                 break;
             }
+            if (record.position() >= asked.from() && effects.isForgotten(record.write())) {
+                if (record.position() == asked.from()) {
+                    throw gone(asked).as(FORGOTTEN);
+                }
+                break;
+            }
             Outcome outcome = record.position() < asked.from()
                     ? effects.apply(record)
                     : changes.apply(effects, notes, asked.shard(), record);
@@ -181,6 +190,13 @@ final class ChangeReplay {
             copy.store().makeRoom();
         }
         return changes.page(around.name(), asked);
+    }
+
+    static Failure gone(ChangeMessages.Read asked) {
+        return new Failure(
+                Failure.Kind.GONE,
+                "the changes of shard " + asked.shard() + " at position " + asked.from()
+                        + " are no longer kept; begin again from an export");
     }
 
     void close() {

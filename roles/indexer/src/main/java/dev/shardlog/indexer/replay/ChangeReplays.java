@@ -82,6 +82,10 @@ public final class ChangeReplays {
                     answer.complete(found);
                 },
                 failure -> {
+                    if (failure.label().equals(ChangeReplay.FORGOTTEN)) {
+                        answer.completeExceptionally(ChangeReplay.gone(asked));
+                        return;
+                    }
                     Base base = replay.base;
                     if (end(replay)
                             && base != null
@@ -124,10 +128,7 @@ public final class ChangeReplays {
             return nearest;
         }
         if (base == null && !leadsThere.test(0)) {
-            throw new Failure(
-                    Failure.Kind.GONE,
-                    "the changes of shard " + asked.shard() + " at position " + asked.from()
-                            + " are no longer kept; begin again from an export");
+            throw ChangeReplay.gone(asked);
         }
         return start(base, base == null ? partition.shards() : base.shards());
     }
