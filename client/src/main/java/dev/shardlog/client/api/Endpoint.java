@@ -161,6 +161,7 @@ final class Endpoint {
                 heardNs = System.nanoTime();
                 aliveNs = heardNs;
                 suspects = false;
+                reads.hear(response.headers().get(HttpApi.AVOID_HEADER, ""));
                 return response;
             }
             exchange.cancel(true);

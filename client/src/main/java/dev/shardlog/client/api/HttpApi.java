@@ -37,6 +37,12 @@ import tools.jackson.databind.JsonNode;
  * fails with a {@link Failure}; {@link #await} unwraps it.
  */
 public final class HttpApi implements AutoCloseable {
+    /** On the answer to a read, why other nodes may be better for the next: {@link #BUSY} or {@link #INDEXER}. */
+    public static final String AVOID_HEADER = "Shardlog-Avoid";
+
+    public static final String BUSY = "busy";
+    public static final String INDEXER = "indexer";
+
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_ANSWERED_ATTEMPTS = 3;
     private static final String JSON = "application/json";

@@ -13,6 +13,10 @@ final class ReadShare {
     private static final int MOST_UNANSWERED = 16;
 
     private int unanswered;
+    private long gapNs = GAP_NS;
+
+    /** An indexer's collector pauses more than a writer's. A gateway can hedge round a replica's pause, but not round its own. */
+    private boolean isIndexer;
 
     /** When the reads so far would have been sent, one in each gap. */
     private long dueNs;
@@ -23,15 +27,21 @@ final class ReadShare {
 
     synchronized void begin(long nowNs) {
         unanswered++;
-        dueNs = nowNs + Math.clamp(dueNs - nowNs, 0, BURST_NS) + GAP_NS;
+        dueNs = nowNs + Math.clamp(dueNs - nowNs, 0, BURST_NS) + gapNs;
     }
 
     synchronized void end() {
         unanswered--;
     }
 
-    /** 0 if it has room, and else the higher the more it has to answer. */
+    /** Takes an answer's {@link HttpApi#AVOID_HEADER}. While a node is busy, all its clients slow down until it no longer is. */
+    synchronized void hear(String avoid) {
+        isIndexer |= avoid.equals(HttpApi.INDEXER);
+        gapNs = Math.clamp(gapNs + (avoid.equals(HttpApi.BUSY) ? gapNs : -gapNs) / 64, GAP_NS, BURST_NS);
+    }
+
+    /** 0 for a writer that has room, 1 for such an indexer, and else the higher the more it has to answer. */
     synchronized int fullness(long nowNs) {
-        return unanswered < MOST_UNANSWERED && dueNs - nowNs < BURST_NS ? 0 : 1 + unanswered;
+        return unanswered < MOST_UNANSWERED && dueNs - nowNs < BURST_NS ? (isIndexer ? 1 : 0) : 2 + unanswered;
     }
 }

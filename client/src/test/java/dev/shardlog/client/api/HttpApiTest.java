@@ -176,6 +176,20 @@ class HttpApiTest {
     }
 
     @Test
+    void readsKeepToAWriterAndLeaveTheIndexers() throws InterruptedException {
+        Reply ofIndexer = new Reply(200, Map.of(HttpApi.AVOID_HEADER, HttpApi.INDEXER), GREEN.body());
+        Node[] nodes = {new Node(ofIndexer), new Node(ofIndexer), new Node(ofIndexer), new Node(GREEN)};
+        try (HttpApi api = api(nodes)) {
+            for (int i = 0; i < 100; i++) {
+                api.search("things", "{}").join();
+                Thread.sleep(2); // Below the rate at which reads spill.
+            }
+        }
+        // On a busy machine, a few reads may be hedged.
+        assertThat(nodes[3].requests.get()).isGreaterThan(50);
+    }
+
+    @Test
     void doesNotRepeatAnArbitraryRequestThatMayHaveArrived() {
         Node other = new Node(GREEN);
         try (HttpApi api = api(new Node(null), other)) {

@@ -2,6 +2,10 @@ package dev.shardlog.client.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReadShareTest {
@@ -20,6 +24,29 @@ class ReadShareTest {
             }
         }
         assertThat(taken).isBetween(600, 610);
+    }
+
+    @Test
+    void clientsThatFavourOneNodeTogetherSendWhatItCanTake() {
+        List<ReadShare> clients =
+                Stream.generate(() -> new ReadShare(0)).limit(4).toList();
+        Deque<Long> lastTenthOfASecond = new ArrayDeque<>();
+        int taken = 0;
+        for (long nowNs = 0; nowNs < 10_000 * MILLI; nowNs += MILLI / 10) {
+            while (!lastTenthOfASecond.isEmpty() && lastTenthOfASecond.getFirst() < nowNs - 100 * MILLI) {
+                lastTenthOfASecond.removeFirst();
+            }
+            for (ReadShare client : clients) {
+                if (client.fullness(nowNs) == 0) {
+                    client.begin(nowNs);
+                    client.end();
+                    lastTenthOfASecond.add(nowNs);
+                    client.hear(lastTenthOfASecond.size() > 70 ? HttpApi.BUSY : "");
+                    taken++;
+                }
+            }
+        }
+        assertThat(taken / 10).isBetween(650, 800);
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
@@ -52,7 +53,7 @@ public final class HttpConnections implements AutoCloseable {
         }
     }
 
-    public record Response(int status, byte[] body) {}
+    public record Response(int status, HttpHeaders headers, byte[] body) {}
 
     private record Exchange(Request request, CompletableFuture<Response> answer) {}
 
@@ -206,7 +207,8 @@ public final class HttpConnections implements AutoCloseable {
             } else {
                 context.close();
             }
-            Response response = new Response(message.status().code(), ByteBufUtil.getBytes(message.content()));
+            Response response =
+                    new Response(message.status().code(), message.headers(), ByteBufUtil.getBytes(message.content()));
             Thread.startVirtualThread(() -> exchange.answer().complete(response));
         }
 

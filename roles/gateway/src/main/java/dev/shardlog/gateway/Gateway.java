@@ -8,8 +8,11 @@ import static dev.shardlog.gateway.http.Permission.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.ApiError;
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.client.ArchiveWaits;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.cluster.detour.NodeDetours;
@@ -84,6 +87,8 @@ public final class Gateway implements HttpServer.Handler {
     public static final HttpServer.Limits LIMITS = HttpServer.Limits.forBodiesOf(Limits.REQUEST_BYTES);
 
     private final Loop loop;
+    private final String node;
+    private final ReadAdmission admission;
     private final Metadata metadata;
     private final TokenBook tokens;
     private final Offload offload;
@@ -119,6 +124,7 @@ public final class Gateway implements HttpServer.Handler {
 
     Gateway(Loop loop, String node, String token, Metadata metadata, ClusterCalls cluster, SearchClient search) {
         this.loop = loop;
+        this.node = node;
         this.metadata = metadata;
         this.tokens = new TokenBook(token, metadata);
         this.offload = new Offload(loop);
@@ -126,7 +132,7 @@ public final class Gateway implements HttpServer.Handler {
         this.routes = new RouteTable(offload, gzip);
         this.arrivals = new Arrivals(loop, metadata);
         this.archive = new ArchiveWaits(loop, metadata);
-        ReadAdmission admission = new ReadAdmission(loop);
+        this.admission = new ReadAdmission(loop);
         Surveyor surveyor = new Surveyor(loop, metadata, cluster);
         this.fullDisks = new FullDisks(loop, metadata, surveyor);
         this.metrics = new Metrics(loop, surveyor, offload);
@@ -287,8 +293,18 @@ public final class Gateway implements HttpServer.Handler {
                 .thenCompose(reply -> match.pretty()
                         ? offload.run(reply.body().length, () -> Replies.indented(reply))
                         : completedFuture(reply))
-                .thenCompose(reply -> gzip.deflated(request, reply))
+                .thenCompose(reply -> gzip.deflated(request, match.permission() == READ ? withAdvice(reply) : reply))
                 .whenComplete((reply, error) -> finished.accept(error == null ? reply.status() : 500));
+    }
+
+    private Reply withAdvice(Reply reply) {
+        if (admission.isBusy()) {
+            return Replies.withHeader(reply, HttpApi.AVOID_HEADER, HttpApi.BUSY);
+        }
+        Member self = metadata.state().members().get(node);
+        return self != null && self.role() == Role.INDEXER
+                ? Replies.withHeader(reply, HttpApi.AVOID_HEADER, HttpApi.INDEXER)
+                : reply;
     }
 
     /** Indexes, mappings, aliases and tokens. A document's outcome waits at its indexer, where that cannot fail the write. */

@@ -63,6 +63,19 @@ class ReadAdmissionTest {
     }
 
     @Test
+    void itCallsItselfBusyLongBeforeItRefuses() {
+        send("shop", 600);
+        node.execute(this::turn);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(admission.isBusy()).isFalse();
+
+        send("shop", 300);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(admission.isBusy()).isTrue();
+        assertThat(results).allMatch(Result::served);
+    }
+
+    @Test
     void threeTimesTheReadsAreCutToWhatTheLoopCanTakeAndASmallUserIsSpared() {
         send("flood", 6000);
         send("shop", 100);

@@ -27,10 +27,18 @@ public final class ReadAdmission {
     /** With less than this for a tick, it is not reads that hold the loop up, and refusing them would not help. */
     private static final long BUSY_BYTES = 1 << 20;
 
+    /** With more reads a second than this, clients are told to spread theirs. */
+    private static final double BUSY_READS_PER_S = 700;
+
     private final Loop loop;
 
     /** By token: the cost of its recent replies. Each tick halves it. */
     private final Map<String, Long> costs = new HashMap<>();
+
+    /** The reads of this tick, and the mean of recent ones. */
+    private int reads;
+
+    private double usualReads;
 
     private long tickedNs;
     private int lateTicks;
@@ -64,10 +72,17 @@ public final class ReadAdmission {
     }
 
     public void served(String token, int replyBytes) {
+        reads++;
         costs.merge(token, REQUEST_BYTES + replyBytes, Long::sum);
     }
 
+    public boolean isBusy() {
+        return usualReads > BUSY_READS_PER_S * TICK.toMillis() / 1000;
+    }
+
     private void tick() {
+        usualReads += (reads - usualReads) / 4;
+        reads = 0;
         long all = costs.values().stream().mapToLong(Long::longValue).sum();
         lateTicks = isLate() && all >= BUSY_BYTES ? lateTicks + 1 : 0;
         tickedNs = loop.nowNs();
