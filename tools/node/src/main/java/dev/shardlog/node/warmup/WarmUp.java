@@ -120,8 +120,11 @@ public final class WarmUp implements AutoCloseable {
                     if (reply.status() < 300 || reply.status() == 404) {
                         return Done.DONE;
                     }
+                    // A cold private indexer is slow enough to have its feed paced.
                     throw new Failure(
-                            reply.status() == 503 ? Failure.Kind.RETRYABLE : Failure.Kind.INVALID,
+                            reply.status() == 503 || reply.status() == 429
+                                    ? Failure.Kind.RETRYABLE
+                                    : Failure.Kind.INVALID,
                             call.uri() + ": " + new String(reply.body(), UTF_8));
                 }));
     }
