@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.cluster.Command;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -301,5 +302,35 @@ final class OldMetadataTest {
         writes.kill();
         world.await(clients.order(BROKERS, clients.allShards()));
         world.runFor(Duration.ofSeconds(30));
+    }
+
+    /** A lone member waits for every node on its list, so only one that was added since can come late. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void aWitnessThatTheOldDiskDoesNotListStopsALoneMemberHoweverFarItHasGone(int commands) {
+        World world = new World(1);
+        SimCluster cluster = new SimCluster(world, new SimCluster.Shape(1, 1, 1, 2, 3, 1), BROKERS);
+        cluster.awaitGreen();
+        SimDisk old = cluster.node(FIRST).disk().copy();
+        List<String> early = cluster.names(Role.BROKER, Role.COORDINATOR, Role.OBJECT_LOG, Role.WRITER);
+        String late = cluster.add(Role.WRITER);
+        cluster.awaitGreen();
+        world.runFor(Duration.ofSeconds(2));
+        cluster.names().forEach(name -> cluster.node(name).kill());
+        // Heartbeats that are on their way would testify too, and so would the archive.
+        world.runFor(Duration.ofSeconds(1));
+        cluster.bucket().refuse(call -> true);
+        early.forEach(cluster::forgetSeenVersion);
+        cluster.forgetSeenVersion(FIRST);
+        cluster.start(FIRST, old);
+        early.forEach(cluster::reboot);
+        world.runFor(Duration.ofSeconds(5));
+        for (int n = 0; n < commands; n++) {
+            world.await(cluster.process("coordinator-1").metadata().commit(Command.Put.NOTHING));
+        }
+
+        cluster.reboot(late);
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.condition(FIRST).waitingFor()).contains("a newer disk", late);
     }
 }
