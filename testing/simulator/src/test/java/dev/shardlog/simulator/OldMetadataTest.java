@@ -1,11 +1,11 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.cluster.Command;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.client.MetadataClient;
