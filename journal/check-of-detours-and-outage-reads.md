@@ -25,6 +25,11 @@ A seed of the disasters once failed with `a request deletes an index at most onc
 After `recover`, the deletion was made again under a new producer, so the shard logged the same generation's drop again. That changes nothing, as the manual says, so the audit was wrong.
 It now counts distinct drops after a recovery, and records otherwise. Its model ignores a repeated drop, so the indexes must still hold what was written between the two.
 
+## One run of `partitions` failed
+
+Its 40,717 appends and 5,286 gets were right. Two answers were late, at 2.23 s where 2.2 is allowed and at 1.40 s for 0.7, while the cores were over 95% busy. It was not run again on quiet ones.
+The judge also took a repeat of an unfinished plan for a stored order, since a later order had come between. The cluster's history shows that it was not stored. An order now counts as stored only if its version is past its condition.
+
 ## Changed tests
 
 | Test | Verdict |

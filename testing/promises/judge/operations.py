@@ -66,7 +66,7 @@ def check_chains(run):
     stored = {}
     for switch in run.events["switch"]:
         # An order that is the same as an unfinished one is answered with that one's version, and is not stored.
-        if switch["status"] == 202 and switch.get("version") != switch["order"]["if_version"]:
+        if switch["status"] == 202 and switch.get("version", inf) > switch["order"]["if_version"]:
             run.counts["switch orders"] += 1
             first = stored.setdefault(switch["order"]["if_version"], switch["order"])
             run.require(
