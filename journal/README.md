@@ -84,7 +84,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Live columns](live-columns.md) | Values change in place, and a search still sees one instant |
 | [One pass](one-pass.md) | Matching, ranking and facets share a window of documents |
 | [What a search of one partition costs](search-cost.md) | Sketches, remembered buckets and one row of the cache for all segments, in place of a second engine |
-| [The apply thread](apply-thread.md) | A get passes the writes to other documents, and a flat patch is read once |
+| [The apply thread](apply-thread.md) | A get passes the writes to other documents, a flat patch is read once, and changed rows lie in blocks |
 | [Followers](followers.md) | They read the log, and take only segments from their leader |
 | [Few wide partitions](layout.md) | New ones are built from snapshots, and swapped in by one commit |
 | [A search's messages](search-messages.md) | Compact encoding, fewer sources, and shared reads of the metadata |

@@ -48,8 +48,36 @@ Old and new ran side by side, on three cores each. Times are in ms.
 
 So writes are shown later at p99, and a cold copy is slower. Neither cause has been profiled.
 
-## What comes next
+## Rows in blocks, and fewer rounds
 
-- Fill `KeyHints` when a copy opens. They start empty, and searching every segment for a key took 17 to 23% of the thread in these runs.
-- Decode, check, cut and hash whole documents on another thread, and read cold rows ahead there. The rest of the profile is too flat to reach 8 µs on one thread.
-- Decompress a get's text off the apply thread, and wake the loop once for several answers: about 9% together.
+In a whole cluster a write took 13 to 20 µs, and the collector's threads a third as much again. Most of their time went to marking, and a write left five objects that lived on:
+its row, and the nodes above it in a tree that was copied for each view. A miss of the processor's cache costs 300 to 600 ns on these machines.
+
+These are three runs of `PartitionBench` on 0.94 million products, with the versions side by side on busy cores, under G1 with a young generation of 600 MB.
+
+| Option | µs a write | Young pause, median ms | Longest of eight, ms | Changes on the heap, MB |
+|---|---|---|---|---|
+| The tree | 11.8, 11.9, 11.5 | 21, 25, 18 | 31, 47, 29 | 113 to 130 |
+| `RowBlock`s. Also, installing reads no old row, and cells are compared when they are published | 12.4, 12.1, 10.9 | 14, 10, 8 | 23, 16, 15 | 156 to 167 |
+| Also prefetch a round's rows, step by step for all its keys (**chosen**) | 10.9, 11.3, 10.3 | 16, 7, 12 | 27, 29, 19 | 167 |
+
+So the blocks halve a pause and save the apply thread nothing, and prefetching saves 8%. **The budget of 8 is still missed.** The blocks cost memory: a row counts as 400 bytes and not 280, so a small heap
+indexes changed documents again sooner. A pause also copies twice the bytes, though in few objects. The wrong guess was that the tree's cache misses would go with it; a block has as many.
+
+| Other changes | Result |
+|---|---|
+| Rounds begin 4 ms apart unless a request waits | Not timed alone. At 19,000 writes a second from six writers there were then 120 rounds a second, with 0.18 ms of fixed cost each, which is 1 µs a write |
+| A round takes an eighth of a backlog, or 512 writes | Not timed alone. A round used to take all that was in hand, and a write could wait for two of them |
+| Shards sweep their notes at different times of the minute | Not timed. All did so in the same round, and each sweep asks every segment |
+
+In 200 s of steady state, with merges and checkpoints, the longest call on the apply thread took 5.5 ms of CPU. On three real machines, a partition of 1.5 million products took 31,000 writes a second
+with that thread 36% busy. A price's p99 was 30 to 65 ms in most seconds, where the aim is 50, and text's worst second was 0.83 s.
+
+## What was not built
+
+| Idea | Why not |
+|---|---|
+| Gets from the published view, on another thread | They take about 2% of the thread, and pass between its writes. A view has no `KeyHints` and no pending documents |
+| Check, cut and hash whole documents on another thread, and read cold rows there | It would take 30% off this thread and nothing off the machine. It is the next step for a feed of whole documents, which costs over 20 µs each |
+| Keep every row on the heap | Reading a cold row is 12 to 16% of the thread. It would take 600 MB for 1.5 million products |
+| Fill `KeyHints` when a copy opens | It would read every row before the copy serves. Until they fill, searching each segment costs a tenth of the thread |

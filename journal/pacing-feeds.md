@@ -42,4 +42,14 @@ One run, on 16 cores that other work kept at a load of about 80, so its times ar
 So the shorter windows cost about a tenth of the feeds' rate, and the scenario still fails three checks: a price within 100 ms, queries within twice their usual p99, and text within 5 s in the flood's first two seconds.
 All is normal within 2 s of its end. Inverting and merging take every core that there is, and even a write's acknowledgement then has a p99 of 40 to 90 ms. A limit on the feeds' rate that leaves cores idle was not built.
 
+## A full buffer of text
+
+A full buffer stops the applier, and so prices too. Passing over the writes with text would break a shard's order, and spilling the text would leave a quarter of each document on the heap. So a copy says when its
+buffer is three quarters full, and feeds wait until it is not. That is tested against model replicas only. What the log had taken before, and a follower's smaller buffer, can still fill it.
+
+A limit also outlived its flood. Each refusal renewed it for 5 s, so a load that followed a preload could be slowed with its indexers half idle. It now ends 0.5 s after all is searchable.
+
+In one run of `feed-flood.json` on 16 cores, with a window of 0.15 s, text took 2.7 s at worst and all was normal within 2 s of the end. **A price's p99 was 100 to 600 ms in most seconds, and 1.8 s in the first.**
+The apply threads were only 65% busy, so the likely causes are the bursts that a window admits, and the slower of two copies. A steady rate of 85% of their speed was not built: on a starved machine a round's fixed cost would drive it to nothing.
+
 The share of the best rate that feeds get has not been measured on real processes. Against model replicas, in `ShardPaceTest`, it is over 95%.
