@@ -60,7 +60,11 @@ public final class Applier {
     private static final int PREFETCHED_IN_ROUND = 512;
 
     /** Records for the shard at {@code slot} of the partition, to apply below {@code stopAt}. */
-    public record Work(int slot, LogSource.Slice slice, long stopAt) {}
+    public record Work(int slot, LogSource.Slice slice, long stopAt) {
+        public boolean isUnfinishedAt(long[] positions) {
+            return positions[slot] < slice.next();
+        }
+    }
 
     /**
      * @param full whether writes have to wait for a segment

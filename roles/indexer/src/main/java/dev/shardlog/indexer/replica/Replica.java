@@ -3,7 +3,6 @@ package dev.shardlog.indexer.replica;
 import static dev.shardlog.indexer.replica.FileGuard.done;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Names;
@@ -33,7 +32,6 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
-import dev.shardlog.runtime.Printable;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
@@ -50,8 +48,6 @@ import java.util.stream.Stream;
  * {@code committed} nor {@code searchable} is past {@code applied}.
  */
 public final class Replica implements LocalCopy {
-    private static final Duration MAPPING_RETRY = Duration.ofMillis(20);
-
     /** Each writer's answer comes alone, and a round costs as much as ten writes. So unless someone waits, they begin this far apart. */
     private static final Duration ROUND_GAP = Duration.ofMillis(4);
 
@@ -80,6 +76,8 @@ public final class Replica implements LocalCopy {
     private final RecentOutcomes outcomes;
     private final RejectionReader rejections;
     private final Trigger applySoon;
+    private final FailedWrites failed;
+    private final MappingProposals proposals;
     private final Indexing indexing;
     private final long bufferBytes;
     private Duties duties;
@@ -87,9 +85,7 @@ public final class Replica implements LocalCopy {
     private long[] applied;
     private long[] searchable;
     private long[] committed;
-    private long failedWrites;
     private boolean applying;
-    private boolean extendingMapping;
     private boolean full;
 
     /** Whether the last round found no room in the pool, where others may make some. */
@@ -127,6 +123,8 @@ public final class Replica implements LocalCopy {
         this.lag = new Lag(loop, around.log(), partition.shards());
         this.rejections = new RejectionReader(around, partition, this, applier);
         this.applySoon = new Trigger(loop, Duration.ZERO, this::apply);
+        this.failed = new FailedWrites(around.rejected());
+        this.proposals = new MappingProposals(loop, around.metadata(), applySoon::request);
         this.memory = around.memory().partOf(store, bufferBytes);
         this.jobs = new SegmentJobs(around, this, applier, workers.jobs(), memory, bufferBytes);
         this.feeds = new Feeds(
@@ -185,7 +183,7 @@ public final class Replica implements LocalCopy {
         applying = true;
         applySoon.restFor(ROUND_GAP);
         ClusterState state = around.metadata().state();
-        boolean proposes = !extendingMapping;
+        boolean proposes = !proposals.isUnderWay();
         long mostPending = Math.min(isFull() ? Long.MAX_VALUE : mostPendingBytes(), memory.mostPendingBytes());
         Round round = gets.beginRound(works);
         step(workers.apply(), () -> applier.limitPending(mostPending).apply(state, round, proposes), progress -> {
@@ -198,7 +196,7 @@ public final class Replica implements LocalCopy {
             full = standing.full();
             pendingBytes = standing.pendingBytes();
             installing |= standing.installing();
-            noteFailures(progress);
+            failed.add(progress);
             outcomes.add(progress.outcomes());
             memory.update(standing, feeds.bytesInHand() + outcomes.bytes() + applier.changeBytes());
             feeds.advance(works, progress);
@@ -209,45 +207,16 @@ public final class Replica implements LocalCopy {
             indexing.update();
             jobs.update(standing);
             if (progress.proposal() != null) {
-                extendMapping(progress.proposal());
+                proposals.commit(progress.proposal());
             }
             // Shards that wait for a mapping are tried again when it is settled, or when others have work.
-            if (moved || installing || !progress.waiting() || !extendingMapping) {
+            if (moved || installing || !progress.waiting() || !proposals.isUnderWay()) {
                 applyInTime();
             }
-            if (installing
-                    || works.stream()
-                            .anyMatch(
-                                    work -> applied[work.slot()] < work.slice().next())) {
+            if (installing || works.stream().anyMatch(work -> work.isUnfinishedAt(applied))) {
                 applySoon.hurry();
             }
         });
-    }
-
-    private void noteFailures(Applier.Progress progress) {
-        long before = failedWrites;
-        failedWrites += progress.failed();
-        // At each doubling of the count, so that a bad feed cannot flood the log.
-        if (Long.highestOneBit(failedWrites) > Long.highestOneBit(before)) {
-            around.rejected()
-                    .warn(
-                            "{} writes could not be applied; the latest is at {}",
-                            failedWrites,
-                            Printable.line(progress.lastFailure()));
-        }
-    }
-
-    /** Proposes the fields. Whether this proposal or a rival's wins, the next round finds them decided. */
-    private void extendMapping(Command.Put proposal) {
-        extendingMapping = true;
-        Runnable resume = () -> {
-            extendingMapping = false;
-            applySoon.request();
-        };
-        loop.when(
-                around.metadata().commit(proposal),
-                done -> resume.run(),
-                failure -> loop.schedule(MAPPING_RETRY, resume));
     }
 
     /** Takes over the reference to a segment of this copy's own, and goes on once the store has it. */
@@ -452,7 +421,7 @@ public final class Replica implements LocalCopy {
 
     /** Whether it has writes in hand, and only its own speed keeps it from applying them. */
     public boolean isBusy() {
-        return !extendingMapping && (applying || isFull());
+        return !proposals.isUnderWay() && (applying || isFull());
     }
 
     public long pendingBytes() {
@@ -473,7 +442,7 @@ public final class Replica implements LocalCopy {
     }
 
     public long failedWrites() {
-        return failedWrites;
+        return failed.count();
     }
 
     /** Completes when nothing uses the folder any more. */

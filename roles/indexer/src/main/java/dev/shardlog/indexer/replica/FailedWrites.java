@@ -1,0 +1,30 @@
+package dev.shardlog.indexer.replica;
+
+import dev.shardlog.indexer.apply.Applier;
+import dev.shardlog.runtime.Printable;
+import org.slf4j.Logger;
+
+/** Counts the writes that a replica could not apply. It logs at each doubling of the count, so that a bad feed cannot flood the log. */
+final class FailedWrites {
+    private final Logger log;
+    private long count;
+
+    FailedWrites(Logger log) {
+        this.log = log;
+    }
+
+    void add(Applier.Progress progress) {
+        long before = count;
+        count += progress.failed();
+        if (Long.highestOneBit(count) > Long.highestOneBit(before)) {
+            log.warn(
+                    "{} writes could not be applied; the latest is at {}",
+                    count,
+                    Printable.line(progress.lastFailure()));
+        }
+    }
+
+    long count() {
+        return count;
+    }
+}
