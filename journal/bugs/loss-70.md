@@ -3,7 +3,7 @@
 **Fixed** in 0.5.0, before `reindex` was released. **Found by** an independent tester (a model), by reading, and shown on real processes with no fault.
 
 **How it shows.** Twelve feeds send requests of 16 writes through an alias while it is reindexed. All are acknowledged, and the new index lacks some, with no rejection:
-9 and 30 `add`s in two of six reindexes with `_append`, and 7 documents in one of six with `_bulk`. With one write in a request, none was lost in six. A Java producer's calls took the same way.
+9 and 30 `add`s in two of six reindexes with `_append`, and 7 documents in one of six with `_bulk`. With one write in a request, none was lost in six. A Java producer lost one `add` in six reindexes.
 
 **Cause.** Writers hear of the hold at different instants, so one logs its part of a request and another holds its part. After a swap, such a request is finished in the old index,
 which suits a swap to an index that was loaded separately. But a reindex has copied the old one for the last time by then. Its tests had one feed, which seldom met that instant.
