@@ -1,5 +1,8 @@
 package dev.shardlog.index.search;
 
+import java.util.Collection;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.automaton.CompiledAutomaton;
 import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.matching.Matcher;
@@ -25,79 +28,65 @@ import org.apache.lucene.util.automaton.ByteRunnable;
 
 /** Finds the terms that a fuzzy word may stand for. */
 final class Spellings {
-    private Spellings() {}
+private static final int SPELLING_BYTES = 80;
 
-    /** Nearest first. Some may be in no live document. */
-    static SortedSet<Spelling> near(Term word, Fuzziness fuzziness, List<SearchedSegment> segments) throws IOException {
-        SortedSet<Spelling> near = new TreeSet<>();
-        if (fuzziness.editsFor(word.text()) == 0) {
-            near.add(new Spelling(word.text(), 1));
-        } else {
-            addBuilt(word, fuzziness, segments, near);
-            addChanged(word, fuzziness, segments, near);
-        }
-        return near;
-    }
+private record CacheKey(Term word, int edits, int prefixLength, boolean transpositions) {}
 
-    private static void addBuilt(Term word, Fuzziness fuzziness, List<SearchedSegment> segments, Set<Spelling> into)
-            throws IOException {
-        List<Terms> all = new ArrayList<>();
-        List<ReaderSlice> slices = new ArrayList<>();
-        for (SearchedSegment segment : segments) {
-            Terms terms = segment.reader().terms(word.field());
-            if (terms != null) {
-                slices.add(new ReaderSlice(0, segment.maxDoc(), all.size()));
-                all.add(terms);
-            }
-        }
-        if (all.isEmpty()) {
-            return;
-        }
-        FuzzyTermsEnum near = new FuzzyTermsEnum(
-                new MultiTerms(all.toArray(Terms[]::new), slices.toArray(ReaderSlice[]::new)),
-                word,
-                fuzziness.editsFor(word.text()),
-                fuzziness.prefixLength(),
-                fuzziness.transpositions());
-        for (BytesRef term = near.next(); term != null; term = near.next()) {
-            into.add(new Spelling(term.utf8ToString(), near.getBoost()));
-        }
-    }
+private final CacheKey asked;
+/** The nth accepts what is up to n edits away. They take milliseconds to make, so that waits until they are needed. */
+private final List<CompiledAutomaton> byEdits = new ArrayList<>();
 
-    /** The terms that changes have added are in no order, so each is tried. */
-    private static void addChanged(Term word, Fuzziness fuzziness, List<SearchedSegment> segments, Set<Spelling> into)
-            throws IOException {
-        List<ByteRunnable> byEdits = List.of();
-        for (SearchedSegment segment : segments) {
-            Column column = segment.leaf().changing(word.field());
-            if (column == null || column.termCount() == column.builtTerms()) {
-                continue;
-            }
-            byEdits = byEdits.isEmpty() ? automataOf(word, fuzziness) : byEdits;
-            ColumnReader reader = segment.leaf().read(column);
-            for (int number = column.builtTerms(), end = column.termCount(); number < end; number++) {
-                BytesRef term = reader.termOf(number);
-                int edits = byEdits.size();
-                while (edits > 0 && byEdits.get(edits - 1).run(term.bytes, term.offset, term.length)) {
-                    edits--;
-                }
-                if (edits < byEdits.size()) {
-                    into.add(spelling(word.text(), term.utf8ToString(), edits));
-                }
-            }
-        }
-    }
+private Spellings(CacheKey asked) { this.asked = asked; }
 
-    /** The nth accepts what is up to n edits away. */
-    private static List<ByteRunnable> automataOf(Term word, Fuzziness fuzziness) {
-        List<ByteRunnable> byEdits = new ArrayList<>();
-        for (int edits = 0; edits <= fuzziness.editsFor(word.text()); edits++) {
-            byEdits.add(FuzzyQuery.getFuzzyAutomaton(
-                            word.text(), edits, fuzziness.prefixLength(), fuzziness.transpositions())
-                    .getByteRunnable());
-        }
-        return byEdits;
-    }
+/** Nearest first. Some may be in no live document. */
+static SortedSet<Spelling> near(Term word, Fuzziness fuzziness, List<SearchedSegment> segments) throws IOException {
+ SortedSet<Spelling> near = new TreeSet<>();
+ int edits = fuzziness.editsFor(word.text());
+ if (edits == 0) {
+  near.add(new Spelling(word.text(), 1));
+  return near;
+ }
+ Spellings finder = new Spellings(new CacheKey(word, edits, fuzziness.prefixLength(), fuzziness.transpositions()));
+ for (SearchedSegment segment : segments) {
+  if (segment.mayHave(word.field())) {
+   // A search asks again after its survey, and shoppers repeat each other's words.
+   near.addAll(segment.cached(finder.asked, () -> finder.built(segment),
+     found -> (found.size() + 1L) * (SPELLING_BYTES + 2L * word.bytes().length)));
+   finder.addChanged(segment, near);
+  }
+ }
+ return near;
+}
+
+private List<Spelling> built(SearchedSegment segment) throws IOException {
+ List<Spelling> found = new ArrayList<>();
+ TermsEnum near = automata().getLast().getTermsEnum(Terms.getTerms(segment.reader(), asked.word.field()));
+ for (BytesRef term = near.next(); term != null; term = near.next()) { add(term, found); }
+ return List.copyOf(found);
+}
+
+/** The terms that changes have added are in no order, so each is tried. */
+private void addChanged(SearchedSegment segment, Set<Spelling> into) throws IOException {
+ Column column = segment.leaf().changing(asked.word.field());
+ if (column != null) {
+  ColumnReader reader = segment.leaf().read(column);
+  for (int number = column.builtTerms(), end = column.termCount(); number < end; number++) { add(reader.termOf(number), into); }
+ }
+}
+
+/** Adds a term if it is near enough. */
+private void add(BytesRef term, Collection<Spelling> into) {
+ int edits = automata().size();
+ while (edits > 0 && byEdits.get(edits - 1).getByteRunnable().run(term.bytes, term.offset, term.length)) { edits--; }
+ if (edits < byEdits.size()) { into.add(spelling(asked.word.text(), term.utf8ToString(), edits)); }
+}
+
+private List<CompiledAutomaton> automata() {
+ while (byEdits.size() <= asked.edits) {
+  byEdits.add(FuzzyQuery.getFuzzyAutomaton(asked.word.text(), byEdits.size(), asked.prefixLength, asked.transpositions));
+ }
+ return byEdits;
+}
 
     /** With the likeness that {@link FuzzyTermsEnum} would give it. */
     private static Spelling spelling(String word, String term, int edits) {
