@@ -34,6 +34,23 @@ The write scans the skeleton for the key, patches that object, and copies the ro
 | `add` to the stock | 4.7 | 5.8 |
 | `set` | 7.1, of four values | 6.1, of the price |
 
+`Race SERVER DOCUMENTS PORT variants` ran each server with two copies on the same four cores, where a local cluster has only the quick compiler. Products have five variants on average.
+The runs were minutes apart on a host whose load changed, and OpenSearch ran once at each size, so differences under a half mean little. The first large run was before [the second pass on searches](search-cost.md#a-second-pass).
+
+| Median ms, or writes a second | 20,000: OpenSearch | shardlog | 400,000: OpenSearch | shardlog, twice |
+|---|---|---|---|---|
+| A nested filter alone, counted exactly | 12.0 | 3.2 | 9.9 | **16.6; 10.8** |
+| Within a category | 12.3 | 3.2 | 7.3 | 9.1; 5.1 |
+| Under a `match` | 13.0 | 4.1 | 10.8 | 11.1; 6.3 |
+| With `inner_hits` | 12.8 | 6.6 | 12.5 | 12.1; 8.1 |
+| Sorted by the cheapest in stock | 13.9 | 4.3 | 12.2 | 10.0; 6.8 |
+| Facets with `reverse_nested` | 20.6 | 5.6 | 21.8 | 19.3; 17.2 |
+| Their p99 | 67 | 12 | 58 | **192; 126** |
+| Loading | 1,957 | 4,640 | 9,058 | **8,072; 7,546** |
+| `_update` of all variants | 7,309 | 9,223 | 9,034 | 11,808; 10,651 |
+| `set_nested` | | 59,365 | | 81,486; 57,259 |
+| A plain `set` of the same product | | 75,528 | | 93,291; 82,685 |
+
 ## What OpenSearch taught
 
 Of the first 1,500 generated searches, 245 differed. Ours were wrong in small things: `must_not` lists no inner hits, a sorted inner hit has no `_score`, and the names in a `post_filter` count for inner hits too.

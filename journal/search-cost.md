@@ -80,3 +80,34 @@ The rest of the mix reads under 1 MB. So memory allows about 300 µs, and the pr
 | 9% | Filters on columns | The most selective first, and sure grades kept without reading their values |
 | 8% | Two sources | Far more where there are few partitions. Mapping the file was not tried |
 | 7% | Opening matchers and translating | Fewer small segments |
+
+## A second pass
+
+`PartitionBench` at 1.56 million products, under G1 on huge pages, on a faster machine than above. The builds before and after ran at once on the same four quiet cores. Two builds with the same code for a search differed by 6% in that way.
+
+| µs | Before | After |
+|---|---|---|
+| The mix, twice | 997; 775 | 839; 673 |
+| text | 734; 577 | 661; 532 |
+| facets | 2,933; 2,299 | 2,520; 2,056 |
+| filter | 497; 372 | 370; 279 |
+| sorted | 448; 336 | 297; 226 |
+| `shop` | 6,740 | 4,581 |
+| `and`; a phrase | 527; 2,280 | 528; 2,304 |
+| Fuzzy words | 30,574 | 18,838 |
+
+The mix gained about 15%. On the budget's scale that leaves 1,050 to 1,200 µs, so **the budget of 650 is still missed.** Only the last change below was timed alone. The others' figures are shares of profiles, each of one run.
+
+| Change | Gain |
+|---|---|
+| Bits for a range that searches repeat, which the writer keeps up, and grades that are sure kept without their values | Filters on columns went from 9.5% of the mix to 4.8% |
+| A fixed number of remembered buckets for each document of a facet with several values | Such a facet went from 45% of `shop` to 25% |
+| A hash table of each small segment's rare terms, with their norms | Loading terms and their peaks went from 6.4% to under 2%, and the lookups cost 2.7% |
+| Whole counts for up to 4,096 buckets, and one check in the loop for more | 7.1 and 0.9% became 4.7 and 2.1% |
+| Ties of a facet settled by four bytes, a segment's place in the cache kept with it, and the sample matcher used again | Aimed at 8% of a small cluster's searches. Not timed there |
+| Each segment remembers the spellings of a fuzzy word, which the survey and the search both sought | 38% of a fuzzy search |
+
+- Listing bits without the empty words, and eight at a time, gained nothing that showed: 8.6% before and after.
+- The first facet of several values gained under a fifth. It unpacked codes into an array, and counted all its padding in one byte, so each count waited for the last.
+- A facet's gathers are 17% of the mix, and by arithmetic run at about 17 GB/s. Only fewer bytes would help. Keeping counts for each common word would save about 9%, and was not built.
+- In a cluster of small partitions, reading sources is 23%: 9 for zstd with a cold dictionary, and 5 for the system call. A cache of texts was not tried.
