@@ -2,7 +2,7 @@
 
 **The problem** is [hang-43](bugs/hang-43.md): the log takes writes many times faster than indexers do, and every get and document write waits behind the backlog.
 
-**The choice** is a window for each shard, at its writer: the backlog may be what the replicas do in 0.15 s of applying, or 1 s of indexing. Past it the writer refuses, and the sender resends.
+**The choice** is a window for each shard, at its writer: the backlog may be what the replicas do in about 0.15 s of applying, or 1 s of indexing. Past it the writer refuses, and the sender resends.
 
 | Option | Verdict |
 |---|---|
@@ -18,6 +18,7 @@
 - **That a window in seconds finds the best rate.** It settles where the stage's latency equals the window. On a machine with six runnable threads for each core, a segment took about a second however small it was,
   and three feeds sank from 3,700 to 500 writes a second. So indexing limits nothing while under 4 MiB of text waits.
 - **That a short window is enough by itself.** With 0.15 s, model replicas that report every 0.25 s, as on a starved machine, gave feeds 63% of their speed. A window now also covers the time between reports.
+- **That searches should give way to indexing that is behind.** At a tenth of a thread's share they queued at the start of a flood, and 1 to 2% of all queries were refused in two runs of four. Pacing now slows the feeds instead.
 - **That a producer's own backoff will do.** In the cold start of `worst-day.json` on 16 cores, 80 tills with none resent up to 68,000 refused entries a second. A paced entry now rests for at least 50 ms.
 
 ## What is measured
@@ -37,9 +38,10 @@ One run, on 16 cores that other work kept at a load of about 80, so its times ar
 |---|---|---|---|---|---|
 | 0.5 s and 2 s; 0.25 s | 14,200 | 6.5 s | 180 to 1,600 | 90 to 430 | None |
 | 0.15 s and 1 s; 0.25 s | 12,600 | 9.3 s | 130 to 980 | 65 to 350 | 1%, in the first 10 s |
-| The same; 0.1 s, and asked at once (kept) | 13,000 | 5.6 s | About 60 to 770 | About 60 to 160 | None |
+| The same; 0.1 s, and asked at once | 13,000 | 5.6 s | 60 to 910 | 57 to 170 | None |
+| Also searches keep their priority in a lag (kept), and the JVMs have other options | 13,400 | 3.0 s | 180 to 680 | 77 to 330 | None |
 
-So the shorter windows cost about a tenth of the feeds' rate, and the scenario still fails three checks: a price within 100 ms, queries within twice their usual p99, and text within 5 s in the flood's first two seconds.
+So the shorter windows cost about a tenth of the feeds' rate, and the scenario still fails two checks: a price within 100 ms (its p99 is 1.6 s), and queries within twice their usual p99 (19 times).
 All is normal within 2 s of its end. Inverting and merging take every core that there is, and even a write's acknowledgement then has a p99 of 40 to 90 ms. A limit on the feeds' rate that leaves cores idle was not built.
 
 ## A full buffer of text
