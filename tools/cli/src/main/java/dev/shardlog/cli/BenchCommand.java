@@ -1,6 +1,5 @@
 package dev.shardlog.cli;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.shardlog.bench.Findings;
 import dev.shardlog.bench.Part;
 import dev.shardlog.bench.Report;
@@ -15,7 +14,6 @@ import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,9 +26,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "bench", description = "Run a scenario file, check every answer, and report.")
 final class BenchCommand extends CliCommand {
-    private static final long SPARE_HEAP_BYTES = 3L << 30;
-    private static final long HEAP_BYTES_PER_KEY = 500;
-
     @Parameters(paramLabel = "SCENARIO", description = "The scenario file.")
     private Path file = Path.of("");
 
@@ -83,7 +78,6 @@ final class BenchCommand extends CliCommand {
     @Override
     protected void run(PrintWriter out) throws IOException, InterruptedException {
         Scenario scenario = ScenarioFile.read(file, overrides).scaled(scale);
-        aimHeap(scenario);
         if (access.hasUrlOption() && randomFaults) {
             throw Failure.invalid("faults hit only a cluster that this command starts, so leave out --url");
         }
@@ -118,16 +112,6 @@ final class BenchCommand extends CliCommand {
         }
         report.print(out);
         exitStatus = report.passed() ? 0 : 1;
-    }
-
-    /** ZGC would otherwise spread over all of its heap, and the first touch of a page can stall for tens of milliseconds. */
-    private static void aimHeap(Scenario scenario) {
-        long neededBytes =
-                SPARE_HEAP_BYTES + HEAP_BYTES_PER_KEY * scenario.keys().count();
-        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .setVMOption(
-                        "SoftMaxHeapSize",
-                        Long.toString(Math.min(neededBytes, Runtime.getRuntime().maxMemory() / 4 * 3)));
     }
 
     private void runPart(Scenario scenario, Part share, PrintWriter out) throws IOException, InterruptedException {

@@ -75,17 +75,22 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
 
     /**
      * Every process of a role compiles the same code, and they all begin together, at the start and at a switch. So they inline
-     * less, and keep the branches that they have not seen taken. Tight loops get slower, which only an indexer has.
+     * less, and keep the branches that they have not seen taken. The latter would cost a busy indexer's tight loops a sixth.
      */
     private List<String> compilers(Role role, ClusterOptions cluster) {
-        boolean roomy = role == Role.INDEXER && CORES_PER_INDEXER * cluster.indexers() <= cores;
-        return List.of(
-                "-XX:CICompilerCount=" + (roomy ? 6 : 3),
-                "-XX:InlineSmallCode=" + (roomy ? 1000 : 800),
-                "-XX:FreqInlineSize=" + (roomy ? 150 : 100),
-                "-XX:MaxInlineLevel=" + (roomy ? 9 : 7),
-                "-XX:PerMethodTrapLimit=0",
-                "-XX:PerBytecodeTrapLimit=0");
+        return role == Role.INDEXER && CORES_PER_INDEXER * cluster.indexers() <= cores
+                ? List.of(
+                        "-XX:CICompilerCount=6",
+                        "-XX:InlineSmallCode=1000",
+                        "-XX:FreqInlineSize=150",
+                        "-XX:MaxInlineLevel=9")
+                : List.of(
+                        "-XX:CICompilerCount=3",
+                        "-XX:InlineSmallCode=800",
+                        "-XX:FreqInlineSize=100",
+                        "-XX:MaxInlineLevel=7",
+                        "-XX:PerMethodTrapLimit=0",
+                        "-XX:PerBytecodeTrapLimit=0");
     }
 
     /** ZGC has no pauses, but no huge pages either, which makes an indexer's work a third dearer. See journal/jvm-defaults.md. */
