@@ -17,11 +17,57 @@ One copy of a partition (`PartitionBench`, 625,000 products), side by side on fo
 | A search | 670 | 555 | 518 |
 | Invert a text | 85 | 82 | 75 |
 
+G1's price is its pauses. With a young generation of at least 320 MiB an indexer's were 22 to 26 ms at the median; with at least 96 MiB, and the change of sessions below, 13. Tenuring at once gave 11, which is within the noise, and was left out.
+
 ## The compilers
 
 Less inlining, and no traps for branches that have not been seen, make compiling cheaper and spare the recompiling at a switch. With the strictest values tried (`InlineSmallCode=500`, `FreqInlineSize=50`, `MaxInlineLevel=5`) the copy's steps cost 17 to 40% more, so indexers get milder ones.
+Side by side, the milder inlining cost a search 3% and a write 5%, and took an eighth off the process's CPU in its first minute. Having no traps cost 16 and 20%, so indexers keep them unless they are crowded.
+The log at 400,000 writes a second took 6.6 and 7.2 cores with the new flags, and 7.1 with the old inlining and traps. Nodes started with `run` keep the JVM's own compiler settings, since they have a machine to themselves and run for long.
 With the quick compiler alone, writers' loops took 1.69 cores in place of 1.25.
 
 ## The warm-up
 
 Its four seconds played 27 rounds on an indexer, so almost no code of a search reached the optimising compiler, and writers had none. A round takes a fifth of the time once its code is hot. So the warm-up now goes on after the node is ready, until searches come.
+The first second of a load is still slow, with a query p99 of 270 to 880 ms: each segment's postings, columns and facet terms are then loaded for the first time, and the real sockets and files meet code that was compiled for stand-ins.
+
+## Sessions
+
+Local nodes each began a session of their own, and Linux shares the CPU evenly among sessions. So each thread of the generator or of an indexer had a fraction of the weight of a coordinator's, and the generator's threads waited seven times as long as they ran.
+A benchmark's nodes now stay in its session. Indexers' `nice` had done nothing between sessions; within one it made the median query twice as slow, so it is gone.
+
+## The whole cluster
+
+A shortened storefront: 600,000 products, 64 s, a switch there and back. One machine of 32 cores ran nothing else. **One run each,** and other work landed between the three groups, so compare within a group.
+
+| Writes and queries a second | Setting | Query p99, ms: the run; the median second | Nodes' cores | Notes |
+|---|---|---|---|---|
+| 60,000 and 1,500 | As before | 485; 96 | 23.1 | Paced. The optimising compiler took 3.8 cores |
+| | G1 on indexers | 901; 113 | 23.6 | Paced. The compiler took 5.8 |
+| | And less inlining on the other roles | 1,435; 77 | 22.3 | Paced |
+| | Less inlining and no traps on all | 194; 84 | 18.8 | |
+| | G1, with compilers and merges at the lowest priority | 701; 439 | 25.7 | |
+| 60,000 and 1,500 | **One session, a small young generation** | 54; 30 | 18.1 | The generator on ZGC |
+| | Indexers on ZGC | 62; 30 | 18.6 | |
+| | Indexers on Shenandoah | 169; 28 | 19.6 | |
+| | The same, with a session for each node | 137; 44 | 18.7 | The generator ran 86 ms late, against 25 |
+| | Shenandoah, with the compiler ten steps nicer | 57; 36 | 19.2 | |
+| | Shenandoah with traps, the generator on G1 | 93; 22 | 18.1 | |
+| 80,000 and 2,000 | No traps, tenuring at once | 55; 32 | 20.4 | |
+| | Traps on all | 100; 25 | 19.7 | |
+| 100,000 and 2,500 | No traps | Infinite; 1,534 | 20.4 | Collapsed at 22 s. The generator, on ZGC, took 6.9 cores |
+| | Traps on indexers | 1,114; 58 | 21.7 | Held until the switch to objects, and was paced from then on |
+
+No run met all its checks. The worst shard's p99 across the switch to objects was never under 314 ms, against a limit of 250.
+
+## What failed
+
+- **The generator on ZGC.** Its pauses of 29 ms under G1 looked like the collector's fault, but were the sessions': in one session they are 12. On ZGC it took 5.3 cores at 400,000 writes a second and ran 35 to 76 ms late, so it is back on G1.
+- **A lower priority for the compiler.** At the lowest, it was the worst run of all, probably because code then stays slow just when cores are short. Ten steps gave no clear gain.
+- **Longer gaps between a writer's messages to brokers,** up to 3 ms while earlier ones wait, saved brokers about a tenth and added about 2 ms to the median write.
+- We expected one stall, such as a lock or a full queue. There was none: the tail was the sum of waits for a core.
+
+## Costs for sizing
+
+At 80,000 writes a second in three partitions, a copy's 27,000 took 1.1 to 1.5 cores, searches apart; the higher figure is for one that inverts for itself. Writers' loops took 2.1 cores and brokers 1.5, and at 400,000 in the log alone 3.3 and 2.4.
+The gateways took 2.1 cores for 2,000 queries and the checker's reads. On three machines of 8 cores with one partition of 1.5 million products, a search cost an indexer 1.2 ms and a gateway 0.47.
