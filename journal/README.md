@@ -87,6 +87,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The apply thread](apply-thread.md) | A get passes the writes to other documents, a flat patch is read once, and changed rows lie in blocks |
 | [Followers](followers.md) | They read the log, and take only segments from their leader |
 | [Few wide partitions](layout.md) | New ones are built from snapshots, and swapped in by one commit |
+| [A query's path outside the partition](query-path.md) | Few warm gateways, gets in two round trips, and recounts of only the values in doubt. The survey stays |
 | [A search's messages](search-messages.md) | Compact encoding, fewer sources, and shared reads of the metadata |
 | [Storefront search](storefront-search.md) | Collapsing, highlights, query strings, functions and suggestions across partitions |
 | [Nested objects](nested-objects.md) | Where a variant lives, so that its price is one cell |
