@@ -29,7 +29,16 @@ in the compiler's profiling tier, and all twelve compiled the same code. At 2,00
 | Generated classes in place of method handles, for compact messages | An answer of 180 buckets, there and back, in µs. Quick compiler only: 53, 52, 67 to 37, 38, 40. The first 1,000: 93, 93, 106 to 74, 68, 74. Optimised: no change. It is lost in the noise of a whole search |
 | A facet recounts only the values in doubt, on the partitions that left them out, with no new survey | In a model of the retail catalog, 5 to 6% of faceted searches are in doubt. With 13 partitions, 8.2 are asked again, for 1,300 buckets in place of 15,100. With 3, it is 2.3, and 420 for 2,470 |
 
-FINAL
+Together, at 625 queries a second on 16 cores, one run each. The later two had 20,000 writes a second and a smaller catalog, and also new JVM options and a longer warm-up, so **not all of the gain is these changes'.**
+Their cores include 640 reads of the log a second, as the first run's do, and their waits leave out the first 18 s.
+
+| | Gateways' cores | The metadata's | A search's p50 and p99, ms | A get's | An unrelated probe's p99 |
+|---|---|---|---|---|---|
+| Before | 1.62 | 0.85 | | | |
+| Without the get on a claim, and the last two rules below | 1.02 | 0.54 | 7.9, 36 | 5.6, 28 | 6.3 |
+| All | 0.97 | 0.52 | 14.1, 73 | 9.7, 55 | 12.9 |
+
+The last run was twice as slow in messages that no change touches too, since the machine's other cores were full. So the last changes have no measured gain yet.
 
 ## Which gateway
 
