@@ -131,9 +131,8 @@ def jvm_options(args, node):
     heap_mib = WEIGHTS[node["role"]] * min(MOST_MIB_PER_WEIGHT, memory_mib // 2 // weights)
     own = f"SHARDLOG_{node['role'].upper().replace('-', '_')}_OPTS"
     shared = "SHARDLOG_OPTS" if node["role"] == GENERATOR else "SHARDLOG_NODE_OPTS"
-    return {
-        shared: f"-Xmx{heap_mib}m -Xms{heap_mib}m -XX:+AlwaysPreTouch {os.environ.get(shared, '')} {os.environ.get(own, '')}"
-    }
+    heap = f"-Xmx{heap_mib}m -Xms{heap_mib}m -XX:+AlwaysPreTouch"
+    return {shared: f"{heap} {os.environ.get(shared, '')} {os.environ.get(own, '')}"}
 
 
 def start(args):

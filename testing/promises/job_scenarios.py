@@ -1,4 +1,4 @@
-"""Scenarios for restores and reindexes. Their feed keeps a ledger of what was acknowledged, which says what each document must be."""
+"""Scenarios for restores and reindexes. A ledger of acknowledged writes says what each document must be."""
 
 import random
 import threading

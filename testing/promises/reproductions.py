@@ -449,7 +449,7 @@ def cut_off_leader(trial):
 
 
 def refused_write_lands(trial):
-    """A cut link holds a keyless write, whose copy goes round it and is turned away. After its 503 the first one lands."""
+    """A cut link holds a keyless write, whose copy goes round it and is refused. After its 503 the first lands."""
     cluster, _ = boot(trial, shape={"metadata": 3, "writer": 2}, retention=3600)
     api, gateway = trial.api, cluster["indexer-1"]
     for nth, cut in enumerate([False, True]):
