@@ -1,5 +1,6 @@
 package dev.shardlog.cli.load;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.protocol.Ack;
@@ -31,9 +32,12 @@ final class ResumedAppend {
     /** On a narrow link, requests shrink to take about this long. */
     private static final Duration USUAL_REQUEST = Duration.ofSeconds(2);
 
-    /** Appends one request, as {@link dev.shardlog.client.NamedProducer#append} does. */
+    /** One request is sent, and the next is encoded meanwhile. */
+    private static final int OPEN_REQUESTS = 2;
+
+    /** As {@link dev.shardlog.client.NamedProducer#prepare}. */
     interface Feed {
-        CompletableFuture<List<Ack>> append(long sequence, List<Write> writes);
+        Supplier<CompletableFuture<List<Ack>>> prepare(long sequence, List<Write> writes);
     }
 
     private record Batch(long sequence, List<Write> writes, long bytes, CompletableFuture<List<Ack>> acks) {}
@@ -44,9 +48,11 @@ final class ResumedAppend {
     private final CRC32C content = new CRC32C();
     private final Deque<Batch> waiting = new ArrayDeque<>();
     private long batches;
-    private long requestBytes;
-    private boolean sending;
-    private @Nullable Throwable failure;
+    private volatile long requestBytes;
+    private int openRequests;
+
+    /** The answer to the latest request. One that fails keeps all later ones from being sent. */
+    private CompletableFuture<List<Ack>> latest = CompletableFuture.completedFuture(List.of());
 
     /** Takes the earlier run's sequences. {@code pending} is {@code logged} if it has left no request in part. */
     ResumedAppend(Feed feed, long logged, long pending) {
@@ -93,11 +99,7 @@ final class ResumedAppend {
     }
 
     private void send() {
-        Throwable cause = failure;
-        while (cause != null && !waiting.isEmpty()) {
-            waiting.removeFirst().acks().completeExceptionally(cause);
-        }
-        if (sending || waiting.isEmpty() || batches < numberOf(pending)) {
+        if (openRequests == OPEN_REQUESTS || waiting.isEmpty() || batches < numberOf(pending)) {
             return;
         }
         List<Batch> request = new ArrayList<>(List.of(waiting.removeFirst()));
@@ -108,12 +110,20 @@ final class ResumedAppend {
             writes.addAll(request.getLast().writes());
             bytes += request.getLast().bytes();
         }
-        sending = true;
+        openRequests++;
         long sentBytes = bytes;
+        latest = CompletableFuture.supplyAsync(() -> feed.prepare(request.getLast().sequence(), writes))
+                .thenCombine(latest, (prepared, earlier) -> prepared)
+                .thenCompose(prepared -> timed(prepared, sentBytes));
+        var _ = latest.whenCompleteAsync((acks, error) -> answered(request, acks, error));
+    }
+
+    private CompletableFuture<List<Ack>> timed(Supplier<CompletableFuture<List<Ack>>> request, long bytes) {
         long startNs = System.nanoTime();
-        var _ = feed.append(request.getLast().sequence(), writes)
-                .whenCompleteAsync(
-                        (acks, error) -> answered(request, acks, error, sentBytes, System.nanoTime() - startNs));
+        return request.get().whenComplete((acks, error) -> {
+            long tookNs = Math.max(1, System.nanoTime() - startNs);
+            requestBytes = Math.min(MOST_BYTES, bytes * USUAL_REQUEST.toNanos() / tookNs);
+        });
     }
 
     /** A pending request is made again just as it was. */
@@ -123,11 +133,9 @@ final class ResumedAppend {
                 : bytes + next.bytes() <= requestBytes && writes + next.writes().size() <= Limits.REQUEST_WRITES;
     }
 
-    private void answered(List<Batch> request, List<Ack> acks, @Nullable Throwable error, long bytes, long tookNs) {
+    private void answered(List<Batch> request, List<Ack> acks, @Nullable Throwable error) {
         synchronized (this) {
-            sending = false;
-            failure = error;
-            requestBytes = Math.min(MOST_BYTES, bytes * USUAL_REQUEST.toNanos() / Math.max(1, tookNs));
+            openRequests--;
             send();
         }
         int from = 0;
