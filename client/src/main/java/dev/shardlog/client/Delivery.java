@@ -79,10 +79,10 @@ final class Delivery {
         }
     }
 
-    /** Any thread may call, and does the first encoding. The result starts the delivery, which completes on the loop. */
-    Supplier<CompletableFuture<Appended>> encode() {
+    /** Any thread may call, and does the first encoding. It completes on the loop. */
+    CompletableFuture<Appended> start() {
         Layout present = layoutAt(aliases.version());
-        return () -> completedFuture(present)
+        return completedFuture(present)
                 .thenComposeAsync(layout -> begin(layout).exceptionallyCompose(this::startAgain), loop)
                 .handle((done, error) -> new Appended(
                         request.writes(), acks, indexes, inDoubt, error == null ? null : Failure.of(error)));

@@ -1,7 +1,5 @@
 package dev.shardlog.client;
 
-import static java.util.Objects.requireNonNullElse;
-import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.protocol.Ack;
@@ -81,34 +79,10 @@ public final class NamedProducer {
      * @param sequence any number above {@link #sequence}
      */
     public CompletableFuture<List<Ack>> append(long sequence, List<Write> writes) {
-        return prepare(sequence, writes).get();
-    }
-
-    /**
-     * Checks and encodes a request on the caller's thread, which may be while an earlier one is under way. Nothing is sent until the
-     * result is called, once, which is then like {@link #append}.
-     */
-    public Supplier<CompletableFuture<List<Ack>>> prepare(long sequence, List<Write> writes) {
-        List<Write> taken = List.copyOf(writes);
-        try {
-            WriteRules.check(taken);
-        } catch (Failure refusal) {
-            return () -> failedFuture(requireNonNullElse(failure, refusal));
-        }
-        // If it waits for long, its first attempt ends early, and the next has the rest of the patience.
-        var first = router.encode(Numbered.named(holder, sequence, taken, deadlineNs()));
-        return () -> send(sequence, taken, first);
-    }
-
-    private long deadlineNs() {
-        return loop.nowNs() + options.patience().toNanos();
-    }
-
-    private CompletableFuture<List<Ack>> send(
-            long sequence, List<Write> taken, Supplier<CompletableFuture<Appended>> encoded) {
         if (!busy.compareAndSet(false, true)) {
             return failedFuture(Failure.invalid("a named producer sends one request at a time"));
         }
+        List<Write> taken = List.copyOf(writes);
         try {
             check(sequence, taken);
         } catch (Failure refusal) {
@@ -117,8 +91,9 @@ public final class NamedProducer {
         }
         CompletableFuture<List<Ack>> result = new CompletableFuture<>();
         calls.add(result);
-        long endNs = deadlineNs();
-        CompletableFuture<Appended> first = encoded.get();
+        long endNs = loop.nowNs() + options.patience().toNanos();
+        // The first attempt is encoded on the caller's thread.
+        CompletableFuture<Appended> first = attempt(sequence, taken, endNs);
         loop.execute(() -> loop.when(
                 persist(first, sequence, taken, endNs, options.backoff()),
                 acks -> {
@@ -151,6 +126,7 @@ public final class NamedProducer {
         if (writes.isEmpty()) {
             throw Failure.invalid("a request needs a write, since only writes record its sequence");
         }
+        WriteRules.check(writes);
     }
 
     private CompletableFuture<Appended> attempt(long sequence, List<Write> writes, long endNs) {

@@ -1,6 +1,5 @@
 package dev.shardlog.client;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -275,13 +274,7 @@ public final class Router {
      * may call, and does the encoding.
      */
     public CompletableFuture<Appended> append(Numbered request) {
-        return encode(request).get();
-    }
-
-    /** Does the encoding of {@link #append} now, and the rest when the result is called, once. */
-    Supplier<CompletableFuture<Appended>> encode(Numbered request) {
-        var encoded = completedFuture(request).thenApply(taken -> new Delivery(loop, this, taken).encode());
-        return () -> encoded.thenCompose(Supplier::get);
+        return completedFuture(request).thenCompose(taken -> new Delivery(loop, this, taken).start());
     }
 
     /** Appends for a {@link Numbered.Sender#CLIENT}, and fails unless every write is acknowledged within {@code patience}. */

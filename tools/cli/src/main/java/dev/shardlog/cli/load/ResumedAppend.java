@@ -1,6 +1,5 @@
 package dev.shardlog.cli.load;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.protocol.Ack;
@@ -32,12 +31,9 @@ final class ResumedAppend {
     /** On a narrow link, requests shrink to take about this long. */
     private static final Duration USUAL_REQUEST = Duration.ofSeconds(2);
 
-    /** One request is sent, and the next is encoded meanwhile. */
-    private static final int OPEN_REQUESTS = 2;
-
-    /** As {@link dev.shardlog.client.NamedProducer#prepare}. */
+    /** Appends one request, as {@link dev.shardlog.client.NamedProducer#append} does. */
     interface Feed {
-        Supplier<CompletableFuture<List<Ack>>> prepare(long sequence, List<Write> writes);
+        CompletableFuture<List<Ack>> append(long sequence, List<Write> writes);
     }
 
     private record Batch(long sequence, List<Write> writes, long bytes, CompletableFuture<List<Ack>> acks) {}
@@ -48,11 +44,9 @@ final class ResumedAppend {
     private final CRC32C content = new CRC32C();
     private final Deque<Batch> waiting = new ArrayDeque<>();
     private long batches;
-    private volatile long requestBytes;
-    private int openRequests;
-
-    /** The answer to the latest request. One that fails keeps all later ones from being sent. */
-    private CompletableFuture<List<Ack>> latest = CompletableFuture.completedFuture(List.of());
+    private long requestBytes;
+    private boolean sending;
+    private @Nullable Throwable failure;
 
     /** Takes the earlier run's sequences. {@code pending} is {@code logged} if it has left no request in part. */
     ResumedAppend(Feed feed, long logged, long pending) {
@@ -99,7 +93,11 @@ final class ResumedAppend {
     }
 
     private void send() {
-        if (openRequests == OPEN_REQUESTS || waiting.isEmpty() || batches < numberOf(pending)) {
+        Throwable cause = failure;
+        while (cause != null && !waiting.isEmpty()) {
+            waiting.removeFirst().acks().completeExceptionally(cause);
+        }
+        if (sending || waiting.isEmpty() || batches < numberOf(pending)) {
             return;
         }
         List<Batch> request = new ArrayList<>(List.of(waiting.removeFirst()));
@@ -110,20 +108,12 @@ final class ResumedAppend {
             writes.addAll(request.getLast().writes());
             bytes += request.getLast().bytes();
         }
-        openRequests++;
+        sending = true;
         long sentBytes = bytes;
-        latest = CompletableFuture.supplyAsync(() -> feed.prepare(request.getLast().sequence(), writes))
-                .thenCombine(latest, (prepared, earlier) -> prepared)
-                .thenCompose(prepared -> timed(prepared, sentBytes));
-        var _ = latest.whenCompleteAsync((acks, error) -> answered(request, acks, error));
-    }
-
-    private CompletableFuture<List<Ack>> timed(Supplier<CompletableFuture<List<Ack>>> request, long bytes) {
         long startNs = System.nanoTime();
-        return request.get().whenComplete((acks, error) -> {
-            long tookNs = Math.max(1, System.nanoTime() - startNs);
-            requestBytes = Math.min(MOST_BYTES, bytes * USUAL_REQUEST.toNanos() / tookNs);
-        });
+        var _ = feed.append(request.getLast().sequence(), writes)
+                .whenCompleteAsync(
+                        (acks, error) -> answered(request, acks, error, sentBytes, System.nanoTime() - startNs));
     }
 
     /** A pending request is made again just as it was. */
@@ -133,9 +123,11 @@ final class ResumedAppend {
                 : bytes + next.bytes() <= requestBytes && writes + next.writes().size() <= Limits.REQUEST_WRITES;
     }
 
-    private void answered(List<Batch> request, List<Ack> acks, @Nullable Throwable error) {
+    private void answered(List<Batch> request, List<Ack> acks, @Nullable Throwable error, long bytes, long tookNs) {
         synchronized (this) {
-            openRequests--;
+            sending = false;
+            failure = error;
+            requestBytes = Math.min(MOST_BYTES, bytes * USUAL_REQUEST.toNanos() / Math.max(1, tookNs));
             send();
         }
         int from = 0;

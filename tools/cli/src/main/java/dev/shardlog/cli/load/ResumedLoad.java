@@ -91,10 +91,8 @@ final class ResumedLoad {
         resumed = 0;
         StallWatch stalls = new StallWatch(Loader.PATIENCE, System::nanoTime);
         ResumedAppend batches = new ResumedAppend(
-                (sequence, writes) -> {
-                    var prepared = producer.prepare(sequence, writes);
-                    return () -> prepared.get().whenComplete((acks, error) -> stalls.noteProgress());
-                },
+                (sequence, writes) ->
+                        producer.append(sequence, writes).whenComplete((acks, error) -> stalls.noteProgress()),
                 producer.sequence(),
                 producer.pending().orElse(producer.sequence()));
         CheckedAppend checked = new CheckedAppend(client.http()::rejections);

@@ -1,6 +1,5 @@
 package dev.shardlog.cli.load;
 
-import dev.shardlog.runtime.Failure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,18 +22,13 @@ class ResumedAppendTest {
 
     private final BlockingQueue<Request> sent = new LinkedBlockingQueue<>();
 
-    private final BlockingQueue<Request> prepared = new LinkedBlockingQueue<>();
-
     private ResumedAppend after(long logged, long pending) {
         return new ResumedAppend(
                 (sequence, writes) -> {
                     Request request =
                             new Request(sequence, writes.stream().map(Write::id).toList(), new CompletableFuture<>());
-                    prepared.add(request);
-                    return () -> {
-                        sent.add(request);
-                        return request.acks();
-                    };
+                    sent.add(request);
+                    return request.acks();
                 },
                 logged,
                 pending);
@@ -71,21 +65,6 @@ class ResumedAppendTest {
         assertThat(again.ids()).containsExactly("b", "c");
         again.acknowledge();
         assertThat(sent.take().ids()).containsExactly("d");
-    }
-
-    @Test
-    void encodesTheNextRequestEarlyAndNeverSendsItAfterAFailure() throws InterruptedException {
-        ResumedAppend run = after(0, 0);
-        List<CompletableFuture<List<Ack>>> acks =
-                Stream.of("a", "b", "c").map(id -> run.add(batch(id)).orElseThrow()).toList();
-        assertThat(List.of(prepared.take(), prepared.take()))
-                .flatMap(Request::ids)
-                .containsExactlyInAnyOrder("a", "b");
-
-        sent.take().acks().completeExceptionally(Failure.invalid("refused"));
-
-        acks.forEach(batch -> assertThatThrownBy(batch::join).hasMessageContaining("refused"));
-        assertThat(sent).isEmpty();
     }
 
     @Test
