@@ -20,7 +20,15 @@ The simulator found one mistake, in 2 of 90 runs: a fenced holder whose successo
 The Kafka example was killed ten times during switches, once in the middle of a request, and each of 138,200 adds counted once.
 
 `load` could number its requests by rows. But a second run reads the file by the mapping that the first has declared, and may reject other rows, so a count could skip a row that was never loaded. So the sequence includes a checksum of all batches so far.
-It uses one name, so that an abandoned load leaves only one behind, and joins waiting batches into requests of up to 8 MiB. That is slower than the pipeline was. On 8 cores, 150,000 documents of 1 KB took 6.4, 5.6 and 6.1 s against 4.8, 4.3 and 4.3, run alternately. Probably the cause is that a request is checked and encoded only once the one before is answered; it was not profiled.
+It uses one name, so that an abandoned load leaves only one behind, and joins waiting batches into requests of up to 8 MiB. At first that was slower than the pipeline. On 8 cores, 150,000 documents of 1 KB took 6.4, 5.6 and 6.1 s against 4.8, 4.3 and 4.3, run alternately.
+We guessed that the cause was encoding a request only once the one before is answered. It was not: taking the name and deleting it each waited for the archive of the metadata, which stored such a change only at its next second. Now it starts at once, as it does for an index.
+
+| The archive starts | A request is encoded after the last answer | During the last request |
+|---|---|---|
+| At its next second | 7.2, 6.1, 6.2 s | 6.9, 5.9, 6.1 s |
+| At once | **5.9, 4.3, 4.4 s** | 5.7, 4.8, 5.0 s |
+
+Each row is one cluster, with its two loaders run alternately. The early encoding was committed as "Encode a load's next request while the last is under way", and taken out again.
 
 ## Exports
 

@@ -8,6 +8,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Eras;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.ProducerName;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
@@ -142,10 +143,11 @@ public final class Archiver {
                 : null;
     }
 
-    /** Whether an answer, an added broker or a service's first write may be waiting. */
+    /** Whether an answer, the holder of a producer's name, an added broker or a service's first write may be waiting. */
     private boolean isAwaited(ClusterState state, ArchiveState archived) {
         return stored == null
                 || !archived.covers(Math.max(ArchiveState.namesVersion(state), ArchiveState.debt(state)))
+                || !stored.state().values(ProducerName.PREFIX).equals(state.values(ProducerName.PREFIX))
                 || !AddedBrokers.waiting(state).isEmpty()
                 || !incarnations(stored.state()).equals(incarnations(state));
     }

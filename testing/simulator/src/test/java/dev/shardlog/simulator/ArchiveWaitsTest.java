@@ -60,6 +60,16 @@ final class ArchiveWaitsTest {
         }
     }
 
+    @Test
+    void aProducersNameIsArchivedWithoutWaitingForTheNextSecond() {
+        Rig rig = new Rig(BROKERS);
+        long startNs = rig.world.nowNs();
+        for (String verb : List.of("PUT", "PUT", "DELETE")) {
+            rig.http.await(verb + " /_log/producers/feed", "");
+        }
+        assertThat(Duration.ofNanos(rig.world.nowNs() - startNs)).isLessThan(Duration.ofSeconds(1));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             PUT /other       | {}                                                 | indexes/
