@@ -3,22 +3,29 @@ package dev.shardlog.writer;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.client.ArchiveWaits;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * Logs the drops of the names that are being deleted. A write that was logged ahead of its shard's drop would be deleted with the old
  * generation, so the drop is staged before the first such write, or else when a gateway asks for it.
+ *
+ * <p>No drop is staged until its deletion is archived or owed. A recovery that lacked it would take the name for a generation that
+ * the log has ended.
  */
 final class DueDrops {
     /** How many drops one request may stage or make. Its sender asks again. */
@@ -27,16 +34,22 @@ final class DueDrops {
     private final Loop loop;
     private final Metadata metadata;
     private final Map<String, Deletion> deletions = new TreeMap<>();
+    private final ArchiveWaits archive;
+
+    /** By the version of a change, which all its names share. */
+    private final Map<Long, CompletableFuture<Done>> archivals = new HashMap<>();
 
     DueDrops(Loop loop, Metadata metadata) {
         this.loop = loop;
         this.metadata = metadata;
+        this.archive = new ArchiveWaits(loop, metadata);
     }
 
     void follow(ClusterState state) {
         deletions
                 .values()
                 .removeIf(deletion -> state.versionOf(Names.CLEARING + deletion.name) != deletion.clearing.version());
+        archivals.values().removeIf(CompletableFuture::isDone);
         deletions.values().forEach(deletion -> deletion.stagedBelow.keySet().removeIf(log -> !log.isWritable()));
         state.values(Names.CLEARING)
                 .forEach((key, clearing) -> deletions.computeIfAbsent(
@@ -71,6 +84,12 @@ final class DueDrops {
         return finished;
     }
 
+    /** If not, it sees to that. */
+    private boolean isRecoverable(long version) {
+        archivals.values().removeIf(CompletableFuture::isCompletedExceptionally);
+        return archivals.computeIfAbsent(version, archive::archivedOrOwed).state() == Future.State.SUCCESS;
+    }
+
     private final class Deletion {
         final String name;
         final Stored clearing;
@@ -94,6 +113,7 @@ final class DueDrops {
         /** A shard may have forgotten the deletion's producer, and then gets the drop under a new one. A second drop ends nothing. */
         boolean stage(ShardLog log) {
             if (!stagedBelow.containsKey(log)
+                    && isRecoverable(clearing.version())
                     && (offer(log, Drops.producerOf(name, clearing))
                             || offer(log, ProducerId.issue(loop, metadata.nowMicros())))) {
                 stagedBelow.put(log, log.next());

@@ -114,6 +114,18 @@ final class ArchiveWaitsTest {
     }
 
     @Test
+    void withoutTheArchiveADeletionGoesOnByADebt() {
+        Rig rig = new Rig(BROKERS);
+        rig.stallArchive();
+
+        rig.http.await("DELETE /shop", "");
+
+        assertThat(ArchiveState.isInDebt(rig.cluster.state())).isTrue();
+        assertThat(rig.http.await("PUT /shop/_doc/1", "{}").get("result").asString())
+                .isEqualTo("created");
+    }
+
+    @Test
     void aServiceStoresNothingUntilItsJoinIsArchived() {
         Rig rig = new Rig(OBJECTS);
         SimBucket.Rule stall = rig.stallArchive();

@@ -129,6 +129,23 @@ class JobFaultsTest {
     }
 
     @Test
+    void anAliasThatTakesNoWritesIsNotSwapped() {
+        JobScene scene = aliased(2);
+        String closing = "{'actions':[{'add':{'index':'v1','alias':'shop','is_write_index':false}}]}";
+        Wires.Rule slow = scene.world.wires().hold(message -> message.request() instanceof Append);
+        scene.ask("PUT /_log/jobs/v2", "{'reindex':'shop'}");
+        scene.ask("POST /_aliases", closing);
+        slow.lift();
+        assertThat(scene.awaitEnd("v2").get("state").asString()).isEqualTo("failed");
+
+        scene.ask("PUT /v3", KEYWORDS);
+        Http.Answer refusal = scene.tryTo("PUT /_log/jobs/v3", "{'reindex':'shop'}");
+        assertThat(refusal.status()).isEqualTo(400);
+        assertThat(refusal.json().toString()).contains("takes its writes");
+        assertThat(scene.ask("GET /_alias/shop", "").propertyNames()).containsExactly("v1");
+    }
+
+    @Test
     void aFormerRunnersLateWritesChangeNothing() {
         JobScene scene = new JobScene(1, Duration.ofHours(1));
         Map<String, Long> ledger = scene.feedFor("shop", 20);

@@ -113,10 +113,10 @@ record Job(Order order, Runner runner, Progress progress, Stage stage, String fa
         return null;
     }
 
-    /** Null unless it is an alias of one index. */
+    /** Null unless it is an alias of one index, which takes its writes. The swap of any other would hold and mark nothing. */
     static @Nullable String onlyScopeOf(ClusterState state, String alias) {
         List<Names.Target> targets = Names.of(state, alias).targets();
-        return targets.size() == 1
+        return targets.size() == 1 && Names.writeIndex(alias, targets) != null
                 ? Names.presentScope(state, targets.getFirst().index())
                 : null;
     }

@@ -159,7 +159,7 @@ final class JobPlanner {
     private static String sourceOf(ClusterState state, String alias, String target) {
         String source = Job.onlyScopeOf(state, alias);
         if (source == null) {
-            throw Failure.invalid("[" + alias + "] is not an alias of one index");
+            throw Failure.invalid("[" + alias + "] is not an alias of one index that takes its writes");
         }
         if (!Names.isIndex(state, target)) {
             throw Names.isAlias(state, target)
