@@ -323,37 +323,6 @@ final class ClusterRecoveryTest {
     }
 
     @Test
-    void aDeletionThatARecoveryLacksHasLeftNoDropToSpoilTheNext() {
-        Scene scene = written(BROKERS, 1);
-        Http shop = new Http(scene.cluster, "shop");
-        shop.await("PUT /products/_doc/old", "{}");
-        String producer = shop.await("POST /_log/producers", "").get("producer").asString();
-        scene.runMillis(3000);
-        SimBucket.Rule stalled =
-                scene.cluster.bucket().refuse(call -> call.key().startsWith(Archive.PREFIX));
-        shop.send("DELETE /products", "", unanswered -> {});
-        scene.runMillis(500);
-        StoppedCluster stopped = losing(scene, Role.METADATA);
-        stalled.lift();
-        stopped.recover(NO_LOSS);
-        stopped.start();
-        scene.clients.reconnect();
-        scene.cluster.node("indexer-1").pause();
-
-        shop.await(
-                "POST /products/_append",
-                "{'producer':'%s','sequence':1,'writes':[{'op':'upsert','id':'new','doc':{}}]}"
-                        .formatted(producer)
-                        .replace('\'', '"'));
-        shop.await("DELETE /products", "");
-        scene.cluster.node("indexer-1").resume();
-        shop.await("PUT /products/_doc/last?refresh=true", "{}");
-
-        assertThat(shop.await("GET /products/_search", "").at("/hits/hits").findValuesAsString("_id"))
-                .containsExactly("last");
-    }
-
-    @Test
     void aDeletionIsOnRecordUntilASnapshotHasItsDrop() {
         Scene scene = written(BROKERS, 1);
         SimBucket.Rule stalled =

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Recoveries;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
@@ -128,9 +129,9 @@ public final class NameChange {
         return allIndexes;
     }
 
-    /** Whether an index that the metadata does not have yet could alter it. */
+    /** Whether an index that the metadata does not have yet could alter it. After a recovery, that may be a later generation of one that it deletes. */
     public boolean mayMeetNewIndex() {
-        return allIndexes != null || !freeNames().isEmpty();
+        return allIndexes != null || !freeNames().isEmpty() || (!deleted.isEmpty() && !Recoveries.of(state).jumps().isEmpty());
     }
 
     public Set<String> deleted() {

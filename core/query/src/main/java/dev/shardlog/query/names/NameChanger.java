@@ -41,7 +41,7 @@ final class NameChanger {
         new DeletionSweeper(access).start();
     }
 
-    /** A plan that misses an index, has a pattern, or gives an alias a name that seems free, needs {@link DocumentClient#awaitIndexes every index}. */
+    /** A plan that misses an index, has a pattern, gives an alias a name that seems free, or deletes after a recovery, needs {@link DocumentClient#awaitIndexes every index}. */
     CompletableFuture<Done> change(IndexClient.Committer by, Consumer<NameChange> plan) {
         return change(by, plan, positions -> Done.now());
     }

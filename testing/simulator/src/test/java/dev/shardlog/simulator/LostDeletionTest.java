@@ -1,0 +1,99 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.ClusterRecoveryTest.ANY_LOSS;
+import static dev.shardlog.simulator.ClusterRecoveryTest.NO_LOSS;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.archive.Archive;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.protocol.ReleaseNames;
+import dev.shardlog.recovery.Declarations;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.Wires;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The metadata is lost with a deletion that the archive lacks, and the indexer is slow to return. */
+@Tag("slow")
+final class LostDeletionTest {
+    private static final List<String> IDS =
+            IntStream.range(0, 8).mapToObj(n -> "p" + n).toList();
+
+    private final Scene scene =
+            new Scene(1, new SimCluster.Shape(2, 3, 1, 2, 3, 2, 1, Duration.ofHours(1)), SimCluster.BROKERS);
+    private final Http shop = new Http(scene.cluster, "shop");
+
+    @Test
+    void oneThatWasCutShortTakesNoLaterWrite() {
+        SimBucket.Rule stalled = createAndStallArchive();
+        assertThat(scene.owner(0)).isNotEqualTo(scene.owner(1));
+        Wires.Rule cut = scene.world
+                .wires()
+                .drop(message -> message.request() instanceof ReleaseNames
+                        && message.to().equals(scene.owner(1)));
+        shop.sendTo("indexer-1", "DELETE /products", "", null, unanswered -> {});
+        scene.runMillis(500);
+        assertThat(cut.hits()).isPositive();
+        recoverWithoutIndexer(stalled, NO_LOSS);
+        cut.lift();
+
+        appendAll();
+        scene.cluster.node("indexer-1").resume();
+        scene.runMillis(10_000);
+
+        assertThat(found()).containsExactlyInAnyOrderElementsOf(IDS);
+    }
+
+    @Test
+    void oneWhoseLossWasAcceptedDoesNotSpoilTheNext() {
+        SimBucket.Rule stalled = createAndStallArchive();
+        shop.await("DELETE /products", "");
+        scene.runMillis(2000);
+        recoverWithoutIndexer(stalled, ANY_LOSS);
+
+        appendAll();
+        CompletableFuture<Http.Answer> deletion = new CompletableFuture<>();
+        shop.sendTo("writer-1", "DELETE /products", "", null, deletion::complete);
+        scene.runMillis(1000);
+        scene.cluster.node("indexer-1").resume();
+        assertThat(scene.world.await(deletion).status()).isEqualTo(200);
+        shop.await("PUT /products/_doc/last", "{}");
+
+        assertThat(found()).containsExactly("last");
+    }
+
+    private SimBucket.Rule createAndStallArchive() {
+        shop.await("PUT /products", "");
+        scene.runMillis(3000);
+        return scene.cluster.bucket().refuse(call -> call.key().startsWith(Archive.PREFIX));
+    }
+
+    private void recoverWithoutIndexer(SimBucket.Rule stalled, Declarations declared) {
+        StoppedCluster stopped = ClusterRecoveryTest.losing(scene, Role.METADATA);
+        stalled.lift();
+        stopped.recover(declared);
+        stopped.start();
+        scene.clients.reconnect();
+        scene.cluster.node("indexer-1").pause();
+    }
+
+    private void appendAll() {
+        String request = "{'producer':'%s','sequence':1,'writes':[%s]}"
+                .formatted(
+                        shop.await("POST /_log/producers", "").get("producer").asString(),
+                        IDS.stream()
+                                .map(id -> "{'op':'upsert','id':'" + id + "','doc':{}}")
+                                .collect(joining(",")));
+        shop.await("POST /products/_append", request.replace('\'', '"'));
+    }
+
+    private List<String> found() {
+        shop.await("POST /products/_refresh", "");
+        return shop.await("GET /products/_search", "").at("/hits/hits").findValuesAsString("_id");
+    }
+}
