@@ -43,7 +43,7 @@ final class LateRequestsTest {
 
     /** Those that write documents, or change nothing. */
     private static final String NO_ORDER =
-            "GET .*|.*/(_doc|_create|_update|_bulk|_append|_m?search|_mget|_count|_refresh|_analyze|_reindex|_(delete|update)_by_query|_rejections|producers)(/.*)?";
+            "GET .*|.*/(_doc|_create|_update|_bulk|_append|_m?search|_mget|_count|_refresh|_analyze|_reindex|_(delete|update)_by_query|_rejections|_export)(/.*)?|POST /_log/producers";
 
     /** How the late copy is held up. */
     enum Delay {
@@ -154,6 +154,24 @@ final class LateRequestsTest {
             all.put("PUT" + route, new Story(doing(), "PUT" + path, doing("DELETE" + path)));
             all.put("POST" + route, new Story(doing(), "POST" + path, doing("DELETE" + path)));
         }
+
+        all.put(
+                "PUT /_log/mappings/{index}",
+                new Story(doing(), "PUT /_log/mappings/whole {'mappings':{}}", doing("DELETE /whole")));
+        all.put(
+                "PUT /_log/jobs/{index}",
+                new Story(
+                        doing("PUT /old {'aliases':{'live':{}}}", "PUT /new"),
+                        "PUT /_log/jobs/new {'reindex':'live'}",
+                        () -> {
+                            world.runFor(Duration.ofSeconds(5));
+                            doing("DELETE /new", "PUT /new", "PUT /old/_alias/live")
+                                    .run();
+                        }));
+        String take = "PUT /_log/producers/stock";
+        String forget = "DELETE /_log/producers/stock";
+        all.put("PUT /_log/producers/{name}", new Story(doing(), take, doing(take)));
+        all.put("DELETE /_log/producers/{name}", new Story(doing(), forget, doing(take)));
 
         String pace = "PUT /blue/_settings {'refresh_interval':'%s'}";
         all.put("PUT /{index}/_settings", new Story(doing(), pace.formatted("-1"), doing(pace.formatted("1s"))));

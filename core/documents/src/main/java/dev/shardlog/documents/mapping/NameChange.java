@@ -131,7 +131,9 @@ public final class NameChange {
 
     /** Whether an index that the metadata does not have yet could alter it. After a recovery, that may be a later generation of one that it deletes. */
     public boolean mayMeetNewIndex() {
-        return allIndexes != null || !freeNames().isEmpty() || (!deleted.isEmpty() && !Recoveries.of(state).jumps().isEmpty());
+        return allIndexes != null
+                || !freeNames().isEmpty()
+                || (!deleted.isEmpty() && !Recoveries.of(state).jumps().isEmpty());
     }
 
     public Set<String> deleted() {
