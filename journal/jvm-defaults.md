@@ -29,7 +29,7 @@ With the quick compiler alone, writers' loops took 1.69 cores in place of 1.25.
 ## The warm-up
 
 Its four seconds played 27 rounds on an indexer, so almost no code of a search reached the optimising compiler, and writers had none. A round takes a fifth of the time once its code is hot. So the warm-up now goes on after the node is ready, until searches come.
-The first second of a load is still slow, with a query p99 of 270 to 880 ms: each segment's postings, columns and facet terms are then loaded for the first time, and the real sockets and files meet code that was compiled for stand-ins.
+The first second of a load is still slow, with a query p99 of 160 to 880 ms: each segment's postings, columns and facet terms are then loaded for the first time, and the real sockets and files meet code that was compiled for stand-ins.
 
 ## Sessions
 
@@ -38,7 +38,7 @@ A benchmark's nodes now stay in its session. Indexers' `nice` had done nothing b
 
 ## The whole cluster
 
-A shortened storefront: 600,000 products, 64 s, a switch there and back. One machine of 32 cores ran nothing else. **One run each,** and other work landed between the three groups, so compare within a group.
+A shortened storefront: 600,000 products, 64 s, a switch there and back. One machine of 32 cores ran nothing else. **One run each,** and other work landed between the four groups, so compare within a group.
 
 | Writes and queries a second | Setting | Query p99, ms: the run; the median second | Nodes' cores | Notes |
 |---|---|---|---|---|
@@ -57,14 +57,18 @@ A shortened storefront: 600,000 products, 64 s, a switch there and back. One mac
 | | Traps on all | 100; 25 | 19.7 | |
 | 100,000 and 2,500 | No traps | Infinite; 1,534 | 20.4 | Collapsed at 22 s. The generator, on ZGC, took 6.9 cores |
 | | Traps on indexers | 1,114; 58 | 21.7 | Held until the switch to objects, and was paced from then on |
+| 80,000 and 2,000 | **The defaults** (35689a8b) | 57; 23 | 19.3 | Acknowledgements' p99 23 ms, prices' 38. The first second had 161 ms, and those of the switches 129 to 153 |
+
+The log alone, at 400,000 writes a second, ran in turn before and after all this and the compact appends. Its p99 was 46, 14 and 15 ms before, and 61, 14 and 23 after, against a goal of 12. Its nodes took 8.0, 6.9 and 6.8 cores, and then 7.5, 6.3 and 6.9.
 
 No run met all its checks. The worst shard's p99 across the switch to objects was never under 314 ms, against a limit of 250.
 
 ## What failed
 
-- **The generator on ZGC.** Its pauses of 29 ms under G1 looked like the collector's fault, but were the sessions': in one session they are 12. On ZGC it took 5.3 cores at 400,000 writes a second and ran 35 to 76 ms late, so it is back on G1.
+- **The generator on ZGC.** Its pauses of 29 ms under G1 looked like the collector's fault, but were the sessions': in one session they are 12. At 400,000 writes a second it ran 35 to 76 ms late on ZGC, and 2 to 5 on G1, on about the same CPU. So it is back on G1.
 - **A lower priority for the compiler.** At the lowest, it was the worst run of all, probably because code then stays slow just when cores are short. Ten steps gave no clear gain.
 - **Longer gaps between a writer's messages to brokers,** up to 3 ms while earlier ones wait, saved brokers about a tenth and added about 2 ms to the median write.
+- Acknowledgements on objects jump to 300 to 600 ms about 6 and 12 s after the switch. The cause was not found; the disk is a little slower in those seconds.
 - We expected one stall, such as a lock or a full queue. There was none: the tail was the sum of waits for a core.
 
 ## Costs for sizing
