@@ -23,13 +23,14 @@ record TestClass(Path module, String name, String source) {
     private static final Pattern COUNT =
             Pattern.compile("\\[ +([1-9]\\d* tests (successful|failed|aborted|skipped)) +]");
 
+    /** Those of {@code tools} and {@code testing} come first, since they take the longest. */
     static List<TestClass> allIn(Checkout checkout) throws IOException {
         List<TestClass> tests = new ArrayList<>();
         try (Stream<Path> modules = Files.find(
                 checkout.root().toAbsolutePath(),
                 MODULE_DEPTH,
                 (path, file) -> Files.isDirectory(path.resolve(SOURCES)))) {
-            for (Path module : modules.sorted().toList()) {
+            for (Path module : modules.sorted().toList().reversed()) {
                 Path sources = module.resolve(SOURCES);
                 try (Stream<Path> files = Files.walk(sources)) {
                     for (Path file : files.filter(path -> path.toString().endsWith("Test.java"))
