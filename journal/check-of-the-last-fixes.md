@@ -1,6 +1,6 @@
 # A check of the last fixes
 
-An independent tester (a model) read fixes that only their authors had tried. It found [loss-80](bugs/loss-80.md) and [loss-81](bugs/loss-81.md) that way, and showed both on real processes.
+An independent tester (a model) read fixes that only their authors had tried. It found [loss-80](bugs/loss-80.md), [loss-81](bugs/loss-81.md) and [loss-82](bugs/loss-82.md) that way, and showed them on real processes.
 
 ## What held
 
@@ -29,6 +29,5 @@ Two slow tests were failing, and this tester changed them. Nobody else has check
 
 ## Leads
 
-- A write by query to a pattern that matches a reindex's old index gets no 409 when the swap leaves it behind.
 - Sequence numbers start anew in a reindex's copy, so an `if_seq_no` from before the swap can match by chance.
 - A second alias of the old index is not swapped, and `reindex` does not say so.

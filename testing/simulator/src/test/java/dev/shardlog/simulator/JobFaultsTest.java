@@ -104,7 +104,7 @@ class JobFaultsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"shop,409", "v1,200"})
+    @CsvSource({"shop,409", "*,409", "v1,200"})
     void aDeletionByQueryThatTheSwapLeavesBehindSaysSo(String name, int status) {
         JobScene scene = aliased(2);
         scene.ask("POST /shop/_refresh", "");

@@ -111,6 +111,7 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
         private final boolean refreshes;
         private final Duration hold;
         private final long startNs = loop.nowNs();
+        private final ClusterState atStart = search.documents().access.metadata.state();
         private final Map<Outcome.Kind, Long> counts = new EnumMap<>(Outcome.Kind.class);
 
         /** The indexes whose hits it has written in place. */
@@ -172,13 +173,22 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
         private Done requireNoneLeftBehind(ClusterState state) {
             Aliases aliases = new AliasHistory().of(state);
             for (String index : searched) {
-                if (aliases.byName().keySet().stream().anyMatch(alias -> aliases.wasCopied(alias, index))
-                        && !Names.indexes(state, request.indexes()).contains(index)) {
+                if (aliases.byName().keySet().stream()
+                        .anyMatch(alias -> aliases.wasCopied(alias, index)
+                                && (hasNamedThrough(alias, index)
+                                        || !Names.indexes(state, request.indexes())
+                                                .contains(index)))) {
                     throw Failure.conflict("a reindex has moved the alias away from [" + index
                             + "] meanwhile, so its new index may lack these writes; send the request again");
                 }
             }
             return Done.DONE;
+        }
+
+        /** A pattern may match the old index as well as its alias. */
+        private boolean hasNamedThrough(String alias, String index) {
+            return Names.parts(request.indexes()).stream().anyMatch(part -> Names.matches(part, alias))
+                    && Names.indexes(atStart, alias).contains(index);
         }
 
         private CompletableFuture<ScrollPage> read(JsonReply reply) {
