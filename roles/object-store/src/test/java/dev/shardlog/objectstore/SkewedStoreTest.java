@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,13 +28,18 @@ import software.amazon.awssdk.http.SdkHttpMethod;
 
 class SkewedStoreTest {
     /** Checks signatures as the store does, and has the same bytes under every key. */
-    private record Door(Signatures signatures) implements HttpServer.Handler {
+    private record Door(Signatures signatures, AtomicInteger refusals) implements HttpServer.Handler {
         @Override
         public HttpServer.Reply screen(HttpRequest head) {
+            // A new client warms up by itself. Refusing that would correct its clock, before or after the test's first call.
+            if (head.uri().contains("warm-up")) {
+                return null;
+            }
             try {
                 signatures.check(SdkHttpMethod.GET, new QueryStringDecoder(head.uri()), head.headers(), new byte[0]);
                 return null;
             } catch (Refusal refusal) {
+                refusals.incrementAndGet();
                 return refusal.reply();
             }
         }
@@ -63,14 +69,16 @@ class SkewedStoreTest {
         BucketConfig config =
                 new BucketConfig(List.of(URI.create("http://" + address)), "us-east-1", "logs", RealStore.KEYS);
         Signatures signatures = new Signatures(RealStore.KEYS, Clock.offset(Clock.systemUTC(), Duration.ofDays(days)));
+        AtomicInteger refusals = new AtomicInteger();
         try (EventLoop loop = new EventLoop("store", Throwable::printStackTrace);
                 Client client = new Client(config, "cluster")) {
-            new HttpServer(loop, address, ObjectStore.HTTP_LIMITS, new Door(signatures));
+            new HttpServer(loop, address, ObjectStore.HTTP_LIMITS, new Door(signatures, refusals));
             assertThatThrownBy(() -> client.get("key"))
                     .isInstanceOfSatisfying(
                             Failure.class,
                             failure -> assertThat(failure.isTransient()).isTrue());
             assertThat(client.get("key")).contains("value".getBytes(UTF_8));
+            assertThat(refusals).hasValue(1);
         }
     }
 }
