@@ -44,4 +44,12 @@ class CutHealthTest {
 
         assertThat(healthAt("indexer-1")).contains("\"red\"", "this node has no answer from the writer of shard 0");
     }
+
+    @Test
+    void aNodeThatReachesAWriterByADetourIsNotRed() {
+        cut(List.of("indexer-1"), List.of("writer-1"));
+        scene.call(0).await();
+
+        assertThat(healthAt("indexer-1")).contains("\"status\"").doesNotContain("\"red\"", "no answer from the writer");
+    }
 }

@@ -109,6 +109,20 @@ class UnheardDeletionTest {
         http.await("DELETE /shop", "");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterWritesAreKeptIfOnlyADetourReachesTheWriter(boolean bySwap) {
+        http.await("PUT /next", "");
+        Wires.Rule cut = cutWriterFrom("metadata", "indexer");
+        CompletableFuture<Http.Answer> deletion = bySwap ? ask("POST /_aliases", SWAP) : ask("DELETE /shop", "");
+        assertFails(deletion, STORED);
+        CompletableFuture<List<Ack>> acks = write("shop");
+        world.runFor(Duration.ofSeconds(3));
+        cut.lift();
+
+        assertKept(acks, deletion);
+    }
+
     @Test
     void nothingIsDeletedWhileAWriterIsPaused() {
         cluster.node(WRITER).pause();

@@ -15,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -160,11 +161,13 @@ class StoreMemoryTest {
         assertThat(copy.store.changedBytes()).isLessThan(BUDGET / 4);
     }
 
-    @Test
-    void theRowsOfAJoinedPartition() throws Exception {
+    /** No job runs in the halves, so the longer rows overdraw their budgets. */
+    @ParameterizedTest
+    @CsvSource({"300, 100", "500, 125"})
+    void theRowsOfAJoinedPartition(int characters, int percentOfBudget) throws Exception {
         Copy whole = copy(
                 "{\"stock\":{\"type\":\"long\"},\"note\":{\"type\":\"keyword\",\"index\":false,\"doc_values\":false}}");
-        fill(whole, DOCUMENTS, doc -> "{\"stock\":0,\"note\":\"" + "x".repeat(300) + "\"}");
+        fill(whole, DOCUMENTS, doc -> "{\"stock\":0,\"note\":\"" + "x".repeat(characters) + "\"}");
         whole.settle();
         List<Copy> halves = new ArrayList<>();
         for (int shard : History.SHARDS) {
@@ -175,7 +178,7 @@ class StoreMemoryTest {
         }
         for (Copy half : halves) {
             half.apply(Integer.MAX_VALUE);
-            assertThat(half.store.changedBytes()).isBetween(BUDGET / 2, BUDGET);
+            assertThat(half.store.changedBytes()).isBetween(BUDGET / 2, BUDGET * percentOfBudget / 100);
         }
 
         Copy joined = new Copy(history, History.SHARDS, random, BUDGET, halves);

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -39,6 +44,35 @@ class SearchWorkersTest {
     void searchesThatWaitedTooLongAreRefusedUnrun() {
         assertThat(searchesThatOutliveAStall()).isEqualTo(4);
         assertThat(world.await(workers.of("shop").run(ran::incrementAndGet))).isEqualTo(5);
+    }
+
+    @Test
+    void searchesThatHaveWaitedTakeTwiceAsManyBackgroundWorkers() {
+        List<String> taken = new ArrayList<>();
+        Loop loop = (Loop) Proxy.newProxyInstance(
+                Loop.class.getClassLoader(),
+                new Class<?>[] {Loop.class},
+                (proxy, method, arguments) -> method.getReturnType() == Worker.class
+                        ? stuckWorker(() -> taken.add(method.getName()))
+                        : method.invoke(node, arguments));
+        Worker shop = new SearchWorkers(loop, 4).of("shop");
+        Stream.generate(() -> shop.run(ran::incrementAndGet)).limit(20).forEach(node::detach);
+        assertThat(taken).hasSize(4).containsOnly("worker");
+        taken.clear();
+
+        world.runFor(Duration.ofMillis(1500));
+
+        assertThat(taken).hasSize(8).containsOnly("backgroundWorker");
+    }
+
+    private static Worker stuckWorker(Runnable onTask) {
+        return new Worker() {
+            @Override
+            public <T> CompletableFuture<T> run(Callable<T> task) {
+                onTask.run();
+                return new CompletableFuture<>();
+            }
+        };
     }
 
     @Test
