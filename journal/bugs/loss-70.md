@@ -10,7 +10,7 @@ which suits a swap to an index that was loaded separately. But a reindex has cop
 
 **Fix.** The alias's history marks an index that a reindex has left as *copied*. The rest of a request then goes to the new index, as it does after a deletion.
 A Java producer moves its writes too, even behind its later calls in their new shard. Those are to other documents, because later writes to the same one have waited in the same queue.
-A Java client of 0.4.0 takes the old index for deleted, so its rest is rejected on record.
+A Java client of 0.4.0 is not affected, since the handshake refuses it.
 
 **Not taken.** Waiting with the swap for such requests: their sender may resend a day later. Following the old index after the swap: its documents would overwrite later writes to the new one.
 Failing a Java producer whose order in a shard would change: nearly every busy one would fail.

@@ -31,7 +31,8 @@ class SkewedStoreTest {
     private record Door(Signatures signatures, AtomicInteger refusals) implements HttpServer.Handler {
         @Override
         public HttpServer.Reply screen(HttpRequest head) {
-            // A new client warms up by itself. Refusing that would correct its clock, before or after the test's first call.
+            // A new client warms up by itself. Refusing that would correct its clock, before or after the test's first
+            // call.
             if (head.uri().contains("warm-up")) {
                 return null;
             }
