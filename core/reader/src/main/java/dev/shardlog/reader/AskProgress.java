@@ -11,12 +11,11 @@ import java.util.List;
 public record AskProgress(List<Integer> shards) implements Request<AskProgress.Report> {
     /**
      * @param busy whether the copy has writes in hand to apply, and is not waiting for the log or the metadata
-     * @param busyNs how long the copy has spent on rounds of applying, for all its shards, since it was opened
      * @param hasTextBacklog whether enough text waits to be indexed that a slower feed would make searches fresher
      * @param isShortOfRoom whether that text nearly fills its buffer. A full one would stop the applying, and so prices too
      */
     public record Progress(
-            int shard, long applied, long searchable, boolean busy, long busyNs, boolean hasTextBacklog, boolean isShortOfRoom) {}
+            int shard, long applied, long searchable, boolean busy, boolean hasTextBacklog, boolean isShortOfRoom) {}
 
     /** It leaves out the copies that are catching up after a fault. */
     @Compact

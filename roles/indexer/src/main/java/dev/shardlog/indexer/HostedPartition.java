@@ -332,7 +332,6 @@ final class HostedPartition {
                         replica.applied()[slot],
                         replica.searchable()[slot],
                         replica.isBusy(),
-                        replica.busyNs(),
                         replica.pendingBytes() > Math.min(SMALL_BATCH_BYTES, bufferBytes / 4),
                         replica.isShortOfRoom()));
     }

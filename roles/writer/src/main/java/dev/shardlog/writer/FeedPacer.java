@@ -60,7 +60,7 @@ final class FeedPacer {
         }
         boolean admitted = log == null
                 || limitedShards == 0
-                || shard.pace.admits(log.next(), loop.awakeNs())
+                || shard.pace.admits(log.next())
                 || !log.isNew(entry)
                 || (!feeds.isFromFeed(entry) && shard.pace.takeFromReserve(entry.count()));
         refusals += admitted ? 0 : 1;

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,12 +47,11 @@ final class ShardPace {
     private static final double LEAST_RESERVE_PER_SECOND = 20;
 
     /** @param gapNs between its last two reports */
-    private record Copy(Progress progress, long heardNs, long gapNs, long movedNs, long fedNs, FeedRate.Speed speed) {}
+    private record Copy(Progress progress, long heardNs, long gapNs, long movedNs, long fedNs) {}
 
     private record Windows(BacklogWindow applied, BacklogWindow searchable) {}
 
     private final Map<String, Copy> copies = new LinkedHashMap<>();
-    private final FeedRate rate = new FeedRate();
 
     /** Null until a copy has reported. */
     private @Nullable Windows windows;
@@ -72,7 +70,7 @@ final class ShardPace {
 
     /** @param tail the end of the shard's released writes when the indexer was asked */
     void hear(String indexer, Progress progress, long tail, long nowNs) {
-        Copy last = copies.getOrDefault(indexer, new Copy(progress, nowNs, 0, nowNs, nowNs, FeedRate.Speed.UNKNOWN));
+        Copy last = copies.getOrDefault(indexer, new Copy(progress, nowNs, 0, nowNs, nowNs));
         boolean applies = progress.applied() != last.progress().applied();
         boolean moved =
                 applies || progress.searchable() != last.progress().searchable() || progress.searchable() >= tail;
@@ -84,8 +82,7 @@ final class ShardPace {
                         nowNs,
                         nowNs - last.heardNs(),
                         moved ? nowNs : last.movedNs(),
-                        fed ? nowNs : last.fedNs(),
-                        last.speed().after(last.progress(), progress, nowNs - last.heardNs())));
+                        fed ? nowNs : last.fedNs()));
     }
 
     /** Whether there is nothing to ask the replicas until the shard gets another write. */
@@ -98,9 +95,10 @@ final class ShardPace {
     /** The positions are as for {@link BacklogWindow#update}. */
     void update(long tail, long next, long nowNs) {
         lostCopy = copies.values().removeIf(copy -> nowNs - copy.heardNs() > SILENT_NS);
-        List<Copy> counted = copies.values().stream()
+        List<Progress> counted = copies.values().stream()
                 .filter(copy ->
                         copy.heardNs() - copy.fedNs() < STARVED_NS && copy.heardNs() - copy.movedNs() < STUCK_NS)
+                .map(Copy::progress)
                 .toList();
         hasGuide = !counted.isEmpty();
         swamped &= hasGuide;
@@ -108,7 +106,6 @@ final class ShardPace {
         limited &= nowNs - neededLimitNs < (idle ? CALM_WHEN_IDLE_NS : CALM_NS);
         if (hasGuide) {
             follow(median(counted, Progress::applied), median(counted, Progress::searchable), tail, next, nowNs);
-            rate.follow(median(counted.stream().map(Copy::speed), Comparator.comparingDouble(FeedRate.Speed::capacity)));
         }
         updatedNs = nowNs;
     }
@@ -140,7 +137,6 @@ final class ShardPace {
             if (!limited) {
                 windows.applied().startAt(next);
                 windows.searchable().startAt(next);
-                rate.startAt(next, nowNs);
             }
             limited = true;
             neededLimitNs = nowNs;
@@ -165,11 +161,10 @@ final class ShardPace {
     }
 
     /** Whether an entry of any size may take this position. */
-    boolean admits(long next, long nowNs) {
+    boolean admits(long next) {
         if (!isLimited()
                 || windows == null
-                || (rate.admits(next, nowNs)
-                        && !isShortOfRoom
+                || (!isShortOfRoom
                         && windows.applied().admits(next)
                         && (!hasTextBacklog || windows.searchable().admits(next)))) {
             return true;
@@ -185,13 +180,11 @@ final class ShardPace {
         return enough;
     }
 
-    private static Progress median(List<Copy> copies, ToLongFunction<Progress> position) {
-        return median(copies.stream().map(Copy::progress), Comparator.comparingLong(position));
-    }
-
     /** The slowest of the faster half. */
-    private static <T> T median(Stream<T> copies, Comparator<T> order) {
-        List<T> sorted = copies.sorted(order).toList();
-        return sorted.get(sorted.size() / 2);
+    private static Progress median(List<Progress> copies, ToLongFunction<Progress> position) {
+        return copies.stream()
+                .sorted(Comparator.comparingLong(position))
+                .toList()
+                .get(copies.size() / 2);
     }
 }

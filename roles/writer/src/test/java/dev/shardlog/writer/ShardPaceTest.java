@@ -20,8 +20,6 @@ class ShardPaceTest {
         boolean getsLog = true;
         boolean hasText = true;
         long roomForText = Long.MAX_VALUE / 2;
-        long leastBusyNsPerStep;
-        long busyNs;
         long applied;
         long searchable;
 
@@ -46,7 +44,7 @@ class ShardPaceTest {
             pace.update(tail, tail, nowNs);
             reports = step % stepsPerReport == 0;
             replicas.forEach(this::work);
-            for (int sent = 0; sent < perSecond / STEPS_PER_SECOND && pace.admits(tail, nowNs); sent += ENTRY_WRITES) {
+            for (int sent = 0; sent < perSecond / STEPS_PER_SECOND && pace.admits(tail); sent += ENTRY_WRITES) {
                 tail += ENTRY_WRITES;
             }
         }
@@ -54,20 +52,16 @@ class ShardPaceTest {
     }
 
     private void work(Replica replica) {
-        long before = replica.applied;
         boolean busy = replica.getsLog && replica.applied < tail;
         replica.searchable =
                 Math.min(replica.applied, replica.searchable + replica.indexesPerSecond / STEPS_PER_SECOND);
         replica.applied = Math.min(tail, replica.applied + (busy ? replica.appliesPerSecond / STEPS_PER_SECOND : 0));
         replica.applied = Math.min(replica.applied, replica.searchable + replica.roomForText);
-        replica.busyNs += Math.max(
-                replica.leastBusyNsPerStep,
-                (replica.applied - before) * 1_000_000_000 / Math.max(1, replica.appliesPerSecond));
         boolean shortOfRoom = replica.applied - replica.searchable > replica.roomForText / 4 * 3;
         if (replica.answers && reports) {
             pace.hear(
                     replica.name,
-                    new Progress(0, replica.applied, replica.searchable, busy, replica.busyNs, replica.hasText, shortOfRoom),
+                    new Progress(0, replica.applied, replica.searchable, busy, replica.hasText, shortOfRoom),
                     tail,
                     nowNs);
         }
@@ -80,30 +74,11 @@ class ShardPaceTest {
     }
 
     @Test
-    void aFloodGetsMostOfTheReplicasSpeedAndLeavesNoQueueAheadOfAPrice() {
+    void aFloodGetsTheReplicasSpeedAndLeavesThemUnderASecondBehind() {
         feed(3 * SPEED, 20);
 
-        for (int second = 0; second < 600; second++) {
-            assertThat(feed(3 * SPEED, 1)).isBetween(SPEED * 85L / 100, SPEED * 90L / 100);
-            assertThat(tail - first.applied).isLessThanOrEqualTo(SPEED / STEPS_PER_SECOND);
-        }
-    }
-
-    @Test
-    void replicasThatAreBusyHoweverLittleTheyGetDoNotStarveAFeed() {
-        replicas.forEach(replica -> replica.leastBusyNsPerStep = 1_000_000_000 / STEPS_PER_SECOND);
-        feed(3 * SPEED, 120);
-
-        assertThat(feed(3 * SPEED, 10)).isGreaterThan(SPEED * 65L / 100);
-    }
-
-    @Test
-    void aFloodFollowsReplicasThatBecomeFaster() {
-        feed(5 * SPEED, 20);
-        replicas.forEach(replica -> replica.appliesPerSecond = replica.indexesPerSecond = 2 * SPEED);
-        feed(5 * SPEED, 10);
-
-        assertThat(feed(5 * SPEED, 10)).isGreaterThan(2 * SPEED * 85L / 100);
+        assertThat(feed(3 * SPEED, 600)).isBetween(SPEED * 95L / 100, SPEED * 101L / 100);
+        assertThat(tail - first.applied).isLessThan(SPEED);
     }
 
     @Test
@@ -184,7 +159,7 @@ class ShardPaceTest {
     @Test
     void smallChangesHaveABoundedReserveDuringAFlood() {
         feed(3 * SPEED, 30);
-        assertThat(pace.admits(tail, nowNs)).isFalse();
+        assertThat(pace.admits(tail)).isFalse();
 
         int taken = 0;
         while (taken < SPEED && pace.takeFromReserve(1)) {

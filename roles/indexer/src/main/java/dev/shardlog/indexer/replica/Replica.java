@@ -85,7 +85,6 @@ public final class Replica implements LocalCopy {
     private long[] applied;
     private long[] searchable;
     private long[] committed;
-    private long busyNs;
     private boolean applying;
     private boolean full;
 
@@ -186,12 +185,10 @@ public final class Replica implements LocalCopy {
         ClusterState state = around.metadata().state();
         boolean proposes = !proposals.isUnderWay();
         long mostPending = Math.min(isFull() ? Long.MAX_VALUE : mostPendingBytes(), memory.mostPendingBytes());
-        long beganNs = loop.nowNs();
         Round round = gets.beginRound(works);
         step(workers.apply(), () -> applier.limitPending(mostPending).apply(state, round, proposes), progress -> {
             gets.endRound();
             applying = false;
-            busyNs += loop.nowNs() - beganNs;
             boolean moved = !Arrays.equals(applied, progress.positions());
             applied = progress.positions();
             Applier.Standing standing = progress.standing();
@@ -425,10 +422,6 @@ public final class Replica implements LocalCopy {
     /** Whether it has writes in hand, and only its own speed keeps it from applying them. */
     public boolean isBusy() {
         return !proposals.isUnderWay() && (applying || isFull());
-    }
-
-    public long busyNs() {
-        return busyNs;
     }
 
     public long pendingBytes() {
