@@ -42,7 +42,7 @@ One run, on 16 cores that other work kept at a load of about 80, so its times ar
 | Also searches keep their priority in a lag (kept), and the JVMs have other options | 13,400 | 3.0 s | 180 to 680 | 77 to 330 | None |
 
 So the shorter windows cost about a tenth of the feeds' rate, and the scenario still fails two checks: a price within 100 ms (its p99 is 1.6 s), and queries within twice their usual p99 (19 times).
-All is normal within 2 s of its end. Inverting and merging take every core that there is, and even a write's acknowledgement then has a p99 of 40 to 90 ms. A limit on the feeds' rate that leaves cores idle was not built.
+All is normal within 2 s of its end. Inverting and merging take every core that there is, and even a write's acknowledgement then has a p99 of 40 to 90 ms.
 
 ## A full buffer of text
 
@@ -52,6 +52,35 @@ buffer is three quarters full, and feeds wait until it is not. That is tested ag
 A limit also outlived its flood. Each refusal renewed it for 5 s, so a load that followed a preload could be slowed with its indexers half idle. It now ends 0.5 s after all is searchable.
 
 In one run of `feed-flood.json` on 16 cores, with a window of 0.15 s, text took 2.7 s at worst and all was normal within 2 s of the end. **A price's p99 was 100 to 600 ms in most seconds, and 1.8 s in the first.**
-The apply threads were only 65% busy, so the likely causes are the bursts that a window admits, and the slower of two copies. A steady rate of 85% of their speed was not built: on a starved machine a round's fixed cost would drive it to nothing.
+The apply threads were only 65% busy, so the likely causes are the bursts that a window admits, and the slower of two copies.
 
-The share of the best rate that feeds get has not been measured on real processes. Against model replicas, in `ShardPaceTest`, it is over 95%.
+Against model replicas, in `ShardPaceTest`, feeds get over 95% of the best rate. The best rate of real processes has not been measured.
+
+## An even rate below the replicas' speed, not kept
+
+Each copy reported its cumulative time in rounds of applying. While a shard was limited, its writer admitted writes evenly, at the rate that would keep the faster copy busy for a set share of the time, with at most
+50 ms saved up. A floor, as a share of the flood's best rate, kept a round's fixed cost from driving it to nothing. The code is in the commit "Spread a limited shard's writes evenly, below its replicas' speed", and the next takes it out.
+
+The runs are `feed-flood.json` cut to 55 s, with the flood from 15 to 50 s. The cluster and the generator had 8 cores of a machine whose other cores were overloaded. A row is one run.
+"Steady" is the median of each second's p99 after the flood's first 5 s. The other times cover the whole flood, as the checks do.
+
+| Busy share; floor | Feeds' writes a second | Price, steady, ms | Query, steady, ms | Price p99, ms | Query p99, times the usual | Text, worst second |
+|---|---|---|---|---|---|---|
+| Windows alone (kept) | 12,600 | Not recorded | Not recorded | 1,200 | 29 | 3.2 s |
+| The same, but the generator ran late | 11,200 | 330 | 150 | 2,600 | 45 | 4.5 s |
+| The same | 11,000 | 310 | 130 | 2,400 | 27 | 4.1 s |
+| 88%; 70% | 13,100 | 420 | 110 | 950 | 9 | 2.5 s |
+| 80%; 50% | 11,500 | 175 | 98 | 2,500 | 26 | **6.8 s** |
+| The same | 10,700 | 120 | 81 | 1,200 | 9 | 2.7 s |
+| 70%; 40% | 10,600 | 115 | 78 | 1,600 | 11 | 3.3 s |
+| 50%; 30% | 9,400 | 52 | 48 | 1,500 | 11 | 3.1 s |
+
+In the second and the fourth run, one or two of 11,000 queries were refused. That was in the cold start, before the flood.
+
+At 88% a price gained nothing. At 80% its steady wait halved, at about the rate that the windows gave in the runs beside it. But that is 81 to 87% of the best rate seen, and model replicas give feeds exactly 80%, where 85% is promised.
+No setting passed either check, and none was tried against a steady load that fits, so the rate is not kept.
+
+- **The flood's first two seconds fail both checks by themselves.** They are over 1% of its samples, and a price's p99 in them was 1.1 to 2.9 s in all seven runs that recorded it. No rule for a limited shard reaches them: the limit starts at 3 s of work.
+  The next thing to try is a slow start for a sender that turns out to be a feed, and then this rate on top of it.
+- **It was a wrong guess that the apply thread's time stands for the machine's.** Applying took 0.4 of the indexers' 3.2 cores, and at 88% the cores were still nearly full. Even at 50%, queries were at several times their usual p99.
+  A rate that is to leave cores free must follow inverting and merging too.
