@@ -29,6 +29,8 @@ public final class PartitionBench {
             Map.entry("set", "keys.preload_fraction=1"),
             // Of the scenario's 256. Each brings 78,125 products and 1,562 writes a second.
             Map.entry("shards", "8"),
+            // Among how many a search is shared, which decides how many sources each reads. 0 for as many as it takes.
+            Map.entry("partitions", "0"),
             Map.entry("searches", "0"),
             Map.entry("mix", "text:5,filter:3,sorted:2,facets:2"),
             Map.entry("gets", "0"),
@@ -106,9 +108,10 @@ public final class PartitionBench {
 
         Finder finder = new Finder(new SegmentWorkers(Runnable::run, 1, 200_000), tuning.cacheBytes() / 4 * 3);
         BlockingQueue<String> searches = new ArrayBlockingQueue<>(Math.max(8, number("searches") / ROUNDS_PER_S));
+        int partitions = number("partitions") > 0 ? number("partitions") : Math.ceilDiv(ALL_SHARDS, shards);
         for (int thread = 0; thread < number("threads"); thread++) {
             Shopper shopper =
-                    new Shopper(copy, feed.catalog(), finder, Math.ceilDiv(ALL_SHARDS, shards), costs, thread);
+                    new Shopper(copy, feed.catalog(), finder, partitions, costs, thread);
             repeat("search", Long.MAX_VALUE, () -> shopper.ask(searches.take()));
         }
 
