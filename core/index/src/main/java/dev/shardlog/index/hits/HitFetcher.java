@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Document;
+import dev.shardlog.index.columns.SegmentDocuments;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.Join;
 import dev.shardlog.index.matching.SearchedSegment;
@@ -54,9 +55,8 @@ public final class HitFetcher {
         if (page.scored() && !Float.isFinite(hit.score())) {
             throw Failure.invalid("the boosts are so large that a score overflows");
         }
-        Document whole = filter == null
-                ? hit.segment().leaf().documents().withoutSource(hit.doc())
-                : hit.segment().document(hit.doc());
+        SegmentDocuments documents = hit.segment().leaf().documents();
+        Document whole = filter == null ? documents.withoutSource(hit.doc()) : documents.read(hit.doc());
         byte[] source = filter == null ? whole.source() : budget.filtering.apply(filter, whole.source());
         String path = hit.segment().path();
         if (!path.isEmpty() && filter != null) {

@@ -2,7 +2,6 @@ package dev.shardlog.index.matching;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.columns.BuiltValues;
 import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.columns.ColumnReader;
@@ -61,32 +60,25 @@ public final class SearchedSegment {
     private @Nullable Map<Object, Object> kept;
 
     private final SegmentCache cache;
-    private final TextCache texts;
     private final SegmentCache.Slot slot;
 
     /** @param place among the segments of the search */
-    public SearchedSegment(View.Leaf leaf, int place, SegmentCache cache, TextCache texts) {
-        this(leaf, place, cache, texts, null, "");
+    public SearchedSegment(View.Leaf leaf, int place, SegmentCache cache) {
+        this(leaf, place, cache, null, "");
     }
 
     private SearchedSegment(
-            View.Leaf leaf, int place, SegmentCache cache, TextCache texts, @Nullable SearchedSegment root, String path) {
+            View.Leaf leaf, int place, SegmentCache cache, @Nullable SearchedSegment root, String path) {
         this.root = root == null ? this : root;
         this.path = path;
         this.leaf = leaf;
         this.place = place;
         this.cache = cache;
-        this.texts = texts;
         this.slot = cache.slotOf(leaf.segment());
     }
 
     public View.Leaf leaf() {
         return leaf;
-    }
-
-    /** With its source, as the view shows it. */
-    public Document document(int doc) throws IOException {
-        return texts.read(leaf, doc);
     }
 
     /** The nested path whose objects it stands for. Empty for documents. */
@@ -101,7 +93,7 @@ public final class SearchedSegment {
         }
         View.Leaf children =
                 root.leaf.childrenAt(other, space -> new ChildDocuments(root.leaf.documents(), space, index, other));
-        return children == null ? null : new SearchedSegment(children, place, cache, texts, root, other);
+        return children == null ? null : new SearchedSegment(children, place, cache, root, other);
     }
 
     /** These and all that have their nested objects, for counting terms. */
@@ -109,7 +101,7 @@ public final class SearchedSegment {
         List<SearchedSegment> all = new ArrayList<>(segments);
         for (SearchedSegment segment : segments) {
             for (View.Leaf children : segment.leaf.children()) {
-                all.add(new SearchedSegment(children, all.size(), segment.cache, segment.texts));
+                all.add(new SearchedSegment(children, all.size(), segment.cache));
             }
         }
         return all;

@@ -56,7 +56,7 @@ public final class SegmentCache {
     /** One segment's place in every row. Another segment gets its number only when it has been emptied. */
     static final class Slot {
         private final SegmentCache cache;
-        final int number;
+        private final int number;
         private final Set<Row> filled = ConcurrentHashMap.newKeySet();
         private volatile boolean closed;
 
@@ -196,7 +196,7 @@ public final class SegmentCache {
         return slot;
     }
 
-    Slot slotOf(LeafReader segment) {
+    private Slot slotOf(LeafReader segment) {
         IndexReader.CacheHelper core = segment.getCoreCacheHelper();
         Slot known = slots.get(core.getKey());
         return known != null

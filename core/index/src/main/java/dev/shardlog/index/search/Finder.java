@@ -8,7 +8,6 @@ import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.SegmentCache;
 import dev.shardlog.index.matching.SegmentWorkers;
-import dev.shardlog.index.matching.TextCache;
 import dev.shardlog.index.queries.Translator;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.messages.IndexerMessages;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class Finder {
     private final SegmentWorkers workers;
     private final SegmentCache cache;
-    private final TextCache texts = new TextCache();
     private final TermDictionaries dictionaries;
 
     /** @param cacheBytes for all that it remembers */
@@ -41,8 +39,7 @@ public final class Finder {
     }
 
     public void resize(long cacheBytes) {
-        cache.resize(cacheBytes - cacheBytes / 4 - cacheBytes / 8);
-        texts.resize(cacheBytes / 8);
+        cache.resize(cacheBytes - cacheBytes / 4);
         dictionaries.resize(cacheBytes / 4);
     }
 
@@ -117,7 +114,7 @@ public final class Finder {
         partitions.forEach(view -> leaves.addAll(view.leaves()));
         leaves.sort(Comparator.comparingInt(leaf -> -leaf.live().length()));
         List<SearchedSegment> segments = new ArrayList<>(leaves.size());
-        leaves.forEach(leaf -> segments.add(new SearchedSegment(leaf, segments.size(), cache, texts)));
+        leaves.forEach(leaf -> segments.add(new SearchedSegment(leaf, segments.size(), cache)));
         for (SearchedSegment segment : segments) {
             requireFields(segment, search);
         }

@@ -111,20 +111,6 @@ public final class StoredSegment {
         }
 
         @Override
-        public Document read(int doc, Keeper keeper) throws IOException {
-            Unpacked kept = keeper.find(() -> {
-                SourceFile.Entry entry = sources.newReader().entry(doc);
-                Row built = entry.row();
-                return new Unpacked(built.bytes(), entry.text(built));
-            });
-            if (kept == null) {
-                return read(doc);
-            }
-            Row newer = changed.get(doc);
-            return (newer != null ? newer : new Row(kept.row())).with(kept.text());
-        }
-
-        @Override
         public Document withoutSource(int doc) throws IOException {
             Row newer = changed.get(doc);
             Row row = newer != null ? newer : sources.newReader().row(doc);

@@ -19,7 +19,15 @@ public final class OneSegment implements AutoCloseable {
     public final SegmentColumns segment;
 
     public OneSegment(int documents) throws IOException {
-        this(documents, new SegmentDocuments() {
+        Directory folder = new ByteBuffersDirectory();
+        try (IndexWriter writer = new IndexWriter(folder, new IndexWriterConfig().setRAMBufferSizeMB(256))) {
+            for (int doc = 0; doc < documents; doc++) {
+                writer.addDocument(List.of(
+                        new SortedNumericDocValuesField("n", 0), new SortedSetDocValuesField("k", new BytesRef("0"))));
+            }
+        }
+        try (DirectoryReader reader = DirectoryReader.open(folder)) {
+            segment = columns.prepare(reader.leaves().getFirst().reader(), () -> new SegmentDocuments() {
                 @Override
                 public Document read(int doc) {
                     return withoutSource(doc);
@@ -30,18 +38,6 @@ public final class OneSegment implements AutoCloseable {
                     return new Document("d" + doc, 1, 1, new byte[0]);
                 }
             });
-    }
-
-    public OneSegment(int documents, SegmentDocuments sources) throws IOException {
-        Directory folder = new ByteBuffersDirectory();
-        try (IndexWriter writer = new IndexWriter(folder, new IndexWriterConfig().setRAMBufferSizeMB(256))) {
-            for (int doc = 0; doc < documents; doc++) {
-                writer.addDocument(List.of(
-                        new SortedNumericDocValuesField("n", 0), new SortedSetDocValuesField("k", new BytesRef("0"))));
-            }
-        }
-        try (DirectoryReader reader = DirectoryReader.open(folder)) {
-            segment = columns.prepare(reader.leaves().getFirst().reader(), () -> sources);
             columns.add(segment);
         }
         IntStream.range(0, documents).forEach(doc -> columns.revive(segment, doc));

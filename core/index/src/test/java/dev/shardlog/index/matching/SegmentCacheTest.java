@@ -17,7 +17,7 @@ class SegmentCacheTest {
     private final List<String> loaded = new ArrayList<>();
 
     private void use(View view, String key) throws IOException {
-        new SearchedSegment(view.leaves().getFirst(), 0, cache, new TextCache()).cached(key, () -> loaded.add(key), any -> ENTRY_BYTES);
+        new SearchedSegment(view.leaves().getFirst(), 0, cache).cached(key, () -> loaded.add(key), any -> ENTRY_BYTES);
     }
 
     @Test
@@ -38,7 +38,7 @@ class SegmentCacheTest {
     void aTermCountsEvenIfNoDocumentHasIt() throws IOException {
         try (OneSegment one = new OneSegment(1);
                 View view = one.columns.acquire()) {
-            new SearchedSegment(view.leaves().getFirst(), 0, cache, new TextCache()).postings(new Term("k", "x".repeat(ENTRY_BYTES)));
+            new SearchedSegment(view.leaves().getFirst(), 0, cache).postings(new Term("k", "x".repeat(ENTRY_BYTES)));
             assertThat(cache.bytes()).isGreaterThan(ENTRY_BYTES);
         }
     }
@@ -47,20 +47,20 @@ class SegmentCacheTest {
     void aNewSegmentNeverGetsWhatAClosedOneLoadedEvenLate() throws IOException {
         try (OneSegment lasting = new OneSegment(1);
                 View view = lasting.columns.acquire()) {
-            SearchedSegment first = new SearchedSegment(view.leaves().getFirst(), 0, cache, new TextCache());
+            SearchedSegment first = new SearchedSegment(view.leaves().getFirst(), 0, cache);
             assertThat(valueOf(first, "first")).isEqualTo("first");
 
             SearchedSegment closed;
             try (OneSegment brief = new OneSegment(1);
                     View its = brief.columns.acquire()) {
-                closed = new SearchedSegment(its.leaves().getFirst(), 1, cache, new TextCache());
+                closed = new SearchedSegment(its.leaves().getFirst(), 1, cache);
                 assertThat(valueOf(closed, "closed")).isEqualTo("closed");
             }
             assertThat(valueOf(closed, "late")).isEqualTo("late");
 
             try (OneSegment next = new OneSegment(1);
                     View its = next.columns.acquire()) {
-                assertThat(valueOf(new SearchedSegment(its.leaves().getFirst(), 1, cache, new TextCache()), "next"))
+                assertThat(valueOf(new SearchedSegment(its.leaves().getFirst(), 1, cache), "next"))
                         .isEqualTo("next");
             }
             assertThat(valueOf(first, "again")).isEqualTo("first");

@@ -9,7 +9,6 @@ import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.DocumentWalker;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.index.columns.View;
-import dev.shardlog.index.matching.TextCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -34,13 +33,6 @@ import org.apache.lucene.util.BytesRef;
 /** A view, and what had been applied and was searchable when it was acquired. It may be checked much later. */
 record ViewCheck(
         History history, List<Integer> shards, View view, long[] searchable, long[] applied, Set<String> setAside) {
-    /** One for all views, old and new, and all copies. */
-    private static final TextCache TEXTS = new TextCache();
-
-    static {
-        TEXTS.resize(1 << 20);
-    }
-
     static ViewCheck of(History history, Copy copy) {
         return new ViewCheck(
                 history,
@@ -66,9 +58,6 @@ record ViewCheck(
                         assertThat(shown.put(key, document.seqNo()))
                                 .as("%s is shown once", key)
                                 .isNull();
-                        for (int again = 0; again < 2; again++) {
-                            assertThat(StoreModelTest.describe(TEXTS.read(leaf, doc))).isEqualTo(StoreModelTest.describe(document));
-                        }
                         checkState(history.lives.get(key), document);
                         // Searches of such an index are refused.
                         if (!setAside.contains(Schema.indexOf(key))) {
