@@ -28,15 +28,6 @@ interface Level {
 
     Key keyOf(int doc, float score) throws IOException;
 
-    /** The keys of some rising documents. Read together, their waits for memory may overlap. */
-    default Key[] keysOf(int[] docs, float[] scores, int count) throws IOException {
-        Key[] keys = new Key[count];
-        for (int i = 0; i < count; i++) {
-            keys[i] = keyOf(docs[i], scores[i]);
-        }
-        return keys;
-    }
-
     /** No document in the block of 64 that starts at this one has a higher rank, or else a lower one. */
     long bound(int doc, boolean highest) throws IOException;
 

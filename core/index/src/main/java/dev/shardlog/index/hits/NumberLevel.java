@@ -52,15 +52,6 @@ final class NumberLevel implements Level {
     }
 
     @Override
-    public Key[] keysOf(int[] docs, float[] scores, int count) throws IOException {
-        long[] ranks = new long[count];
-        rank(docs, scores, count, ranks);
-        Key[] keys = new Key[count];
-        Arrays.setAll(keys, i -> Key.of(ranks[i]));
-        return keys;
-    }
-
-    @Override
     public long bound(int doc, boolean highest) {
         return values.bound(doc, highest, missing);
     }

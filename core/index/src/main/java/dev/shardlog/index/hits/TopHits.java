@@ -36,8 +36,6 @@ public final class TopHits implements HitCollector {
     /** Ranking so few takes less than ruling some out. */
     private static final int FEW = 64;
 
-    private static final int OFFERED_AT_ONCE = 32;
-
     /** @param keys one for each level */
     public record Candidate(SearchedSegment segment, int doc, float score, List<Key> keys) {}
 
@@ -68,7 +66,6 @@ public final class TopHits implements HitCollector {
     private final Budget budget;
     private final PriorityQueue<Candidate> worstFirst;
     private final Batch given = new Batch();
-    private final Batch chosen = new Batch();
     private final Batch later = new Batch();
     private final Batch[] tied;
     private final @Nullable Level[] levels;
@@ -288,14 +285,10 @@ public final class TopHits implements HitCollector {
             if (ranks[i] == cut && goesOn) {
                 equal.add(batch, i);
             } else {
-                chosen.add(batch, i);
+                offer(batch.docs[i], batch.scoreAt(i));
                 offered++;
-                if (chosen.size == OFFERED_AT_ONCE) {
-                    offerChosen();
-                }
             }
         }
-        offerChosen();
         choose(depth + 1, equal, few - offered, cut == limit ? last : null);
     }
 
@@ -331,25 +324,8 @@ public final class TopHits implements HitCollector {
         return new Candidate(requireNonNull(segment), doc, score, Arrays.asList(keys));
     }
 
-    private void offerChosen() throws IOException {
-        int count = chosen.size;
-        if (count == 0) {
-            return;
-        }
-        chosen.size = 0;
-        Key[][] keys = new Key[count][levels.length];
-        for (int depth = 0; depth < levels.length; depth++) {
-            Key[] ofLevel = level(depth).keysOf(chosen.docs, chosen.scores, count);
-            for (int i = 0; i < count; i++) {
-                keys[i][depth] = ofLevel[i];
-            }
-        }
-        for (int i = 0; i < count; i++) {
-            offer(new Candidate(requireNonNull(segment), chosen.docs[i], chosen.scores[i], Arrays.asList(keys[i])));
-        }
-    }
-
-    private void offer(Candidate hit) {
+    private void offer(int doc, float score) throws IOException {
+        Candidate hit = candidateOf(doc, score);
         long bytes = termBytesOf(hit) - keep(hit);
         if (bytes != 0) {
             budget.borrow(bytes);

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** What texts have in common, so that each compresses well by itself. Any thread may use it. */
@@ -29,10 +28,6 @@ public final class Dictionary {
     private static final int LEVEL = 3;
     private static final int MOST_BYTES = 64 << 10;
     private static final int SAMPLE_BYTES_PER_BYTE = 16;
-    private static final int MOST_WORKSPACES = 4;
-
-    /** It gets another {@link Workspace} each time that so many reads have found none. */
-    static final int READS_PER_WORKSPACE = 1000;
 
     /** Those that no thread is using. They are no thread's own, since idle workers end, and no collection frees a context's native memory. */
     private static final Deque<ZstdDecompressCtx> WITH = new ConcurrentLinkedDeque<>();
@@ -42,8 +37,6 @@ public final class Dictionary {
     /** Those that files have been opened with, each for as long as it is in use, since it holds its own key. */
     private static final Map<ByteBuffer, WeakReference<Dictionary>> OPEN = new WeakHashMap<>();
 
-    private final Deque<Workspace> idleWorkspaces = new ConcurrentLinkedDeque<>();
-    private final AtomicInteger readsWithout = new AtomicInteger();
     private final byte[] bytes;
     private final ByteBuffer key;
     private final @Nullable ZstdDictDecompress forReading;
@@ -130,8 +123,11 @@ public final class Dictionary {
         Deque<ZstdDecompressCtx> idle = forReading == null ? WITHOUT : WITH;
         ZstdDecompressCtx decompressor = requireNonNullElseGet(idle.poll(), Dictionary::newDecompressor);
         try {
-            if (decompress(decompressor, packed, from, to, plain) != length) {
-                throw new IOException("a record is not as long as it says");
+            if (forReading != null) {
+                decompressor.loadDict(forReading);
+            }
+            if (decompressor.decompressByteArray(plain, 0, length, packed, from, to - from) != length) {
+                throw new IOException("a record is shorter than it says");
             }
         } catch (ZstdException damaged) {
             throw new IOException(
@@ -140,30 +136,5 @@ public final class Dictionary {
             idle.push(decompressor);
         }
         return plain;
-    }
-
-    private int decompress(ZstdDecompressCtx decompressor, byte[] packed, int from, int to, byte[] plain) {
-        Workspace workspace = forReading != null && plain.length <= Workspace.MOST_TEXT_BYTES ? takeWorkspace() : null;
-        if (workspace != null) {
-            try {
-                return workspace.decompress(decompressor, packed, from, to, plain);
-            } finally {
-                idleWorkspaces.push(workspace);
-            }
-        }
-        if (forReading != null) {
-            decompressor.loadDict(forReading);
-        }
-        return decompressor.decompressByteArray(plain, 0, plain.length, packed, from, to - from);
-    }
-
-    /** Null if all are in use, or one would not pay for itself yet. */
-    private @Nullable Workspace takeWorkspace() {
-        Workspace idle = idleWorkspaces.poll();
-        if (idle != null || readsWithout.get() >= MOST_WORKSPACES * READS_PER_WORKSPACE) {
-            return idle;
-        }
-        int reads = readsWithout.incrementAndGet();
-        return reads % READS_PER_WORKSPACE == 0 ? new Workspace(bytes) : null;
     }
 }
