@@ -110,4 +110,25 @@ The mix gained about 15%. On the budget's scale that leaves 1,050 to 1,200 µs, 
 - Listing bits without the empty words, and eight at a time, gained nothing that showed: 8.6% before and after.
 - The first facet of several values gained under a fifth. It unpacked codes into an array, and counted all its padding in one byte, so each count waited for the last.
 - A facet's gathers are 17% of the mix, and by arithmetic run at about 17 GB/s. Only fewer bytes would help. Keeping counts for each common word would save about 9%, and was not built.
-- In a cluster of small partitions, reading sources is 23%: 9 for zstd with a cold dictionary, and 5 for the system call. A cache of texts was not tried.
+- In a cluster of small partitions, reading sources is 23%: 9 for zstd with a cold dictionary, and 5 for the system call.
+
+## A third pass, which kept nothing
+
+`PartitionBench` at 1.56 million products, under G1 on huge pages. With `partitions=1` a search reads all 20 sources, and the mix takes 1,130 µs, as on real machines. As one of 13 partitions it takes 794.
+Of the 1,130, sources are 23%: 10.5 for zstd, 6 for the system call, 2 for finding a changed row, 1 for joining, and under 1 for the checksum. Aggregations are 26%, ranking and scoring 24%, and the survey 7%.
+
+Three changes were built, and each ran at once with the build before them. Runs timed 6 or 8 s, and all but the two marked quiet shared busy cores.
+
+| Change | The mix in µs, before and after | Its step's share of the profile, % |
+|---|---|---|
+| A cache of checked, decompressed texts, of 128 MB, which admits a text at its second read | 1,133 and 1,138. Quiet: 1,130 and 1,034 | Sources: 23.0 to 22.5, and 22.2 to 21.1 |
+| The same, as one of 13 partitions | Quiet: 794 and 801 | Sources: 8.7 to 8.6 |
+| Decompressing right after a copy of the dictionary, so that zstd calls no `memmove` for its pieces | 1,266 and 1,293 | zstd: 12.0 to 8.9 |
+| That, and reading the keys of a batch's best hits together | 1,058 and 1,060 | zstd: 10.3 to 8.0. Choosing hits: 7.9 to 7.3 |
+
+- By the profile, the cache spared up to a quarter of the reads, and its lookups and admissions cost most of that. Only `sorted` gained in every run, by 6 to 25%.
+  The one good run is mostly noise: its facets gained 6% too, though sources are under a tenth of their cost.
+- The copy of the dictionary saves 2 to 3% of a search by the profiles, which no total showed. It takes 110 KiB for each dictionary and thread, off the heap, where the indexer's pool does not count it.
+
+None was worth its memory and code. They are in the history as "Keep the texts of frequent hits decompressed", "Decompress a short text right after a copy of its dictionary" and "Read the keys of a batch's best hits together".
+Even free sources would leave 870 µs, so **the budget of 650 is still missed,** and cannot be met there alone. Mapping the file, fewer bytes for facets, and the cost for each segment and term were not tried in this pass.

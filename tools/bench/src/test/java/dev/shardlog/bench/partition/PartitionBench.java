@@ -110,8 +110,7 @@ public final class PartitionBench {
         BlockingQueue<String> searches = new ArrayBlockingQueue<>(Math.max(8, number("searches") / ROUNDS_PER_S));
         int partitions = number("partitions") > 0 ? number("partitions") : Math.ceilDiv(ALL_SHARDS, shards);
         for (int thread = 0; thread < number("threads"); thread++) {
-            Shopper shopper =
-                    new Shopper(copy, feed.catalog(), finder, partitions, costs, thread);
+            Shopper shopper = new Shopper(copy, feed.catalog(), finder, partitions, costs, thread);
             repeat("search", Long.MAX_VALUE, () -> shopper.ask(searches.take()));
         }
 
