@@ -46,7 +46,7 @@ The whole simulator runs a few minutes of cluster time in a second, so a year wa
 | The whole cluster for 4 hours: 4 shards, a retention of 1 s, a stalled consumer, a new producer for each write, a restart every 10 minutes and a switch every 30 | Chains: 51, 58, 65 and 71 segments after each hour. The history: 112 bytes an hour, until its limit. Objects, which the consumer holds. No other part of the state |
 
 Before, such a chain gained a segment every 3 to 5 s. A segment now lasts an eighth of the time for which cleanup has been held back. What is left grows with the bytes
-that the consumer holds, and with takeovers and switches. At the target of 30 TB in two days, that would be 10 million segments and 5.5 PB in a year. Neither run had the brief's rate of writes, indexers or a gateway.
+that the consumer holds, and with takeovers and switches. At the target of 30 TB in two days, that would be 10 million segments and 5.5 PB in a year. Neither run had the target's rate of writes, indexers or a gateway.
 
 ## Checks
 

@@ -31,7 +31,7 @@ indexer or writer. Each shard has one more note in its partition, rewritten when
 ## What is left, and why
 
 If the members do not hear of an upload, or all stop within 0.25 s of it, and the service, the writer, the indexers and the object are all lost too, the position is given again. Nothing that survives then differs from a
-run in which the write was never sent, so no takeover can tell. Only refusing writes without a metadata commit would prevent it, and the brief wants writes to go on without the metadata.
+run in which the write was never sent, so no takeover can tell. Only refusing writes without a metadata commit would prevent it, and writes are meant to go on without the metadata.
 `LostTailTest.noPositionIsGivenAgainWhenEveryWitnessIsGone` shows it, and the manual lists it [beyond the faults that are survived](../../docs/concepts.md#beyond-them).
 
 After such a loss, an outside reader's position names no epoch, so it cannot tell. If the log is cleaned up and the only snapshot has the lost write, the partition waits.
