@@ -1,6 +1,6 @@
 # loss-80: a recovery that lacked a deletion spoiled the next one, or took later writes
 
-**Fixed** before 0.5.0 was released. **Found by** an independent tester (a model), from another's lead, and shown on real processes.
+**Open** in one rare form, which is under "It leaves". The others were fixed before 0.5.0 was released. **Found by** an independent tester (a model), from another's lead, and shown on real processes.
 
 **How it showed.** The bucket stalled, a `DELETE` logged its drops, and the metadata was lost within the second before a debt. `recover` reported no loss. While the indexers were still down, 40 documents were appended,
 and the unanswered `DELETE` was sent again. It got 200, and all 40 stayed. Without the stall none did.
@@ -14,4 +14,4 @@ In the simulator, where only one shard had the drop, the other lost writes that 
 
 **It leaves** a deletion that only some shards had logged on a debt, and whose loss was accepted. It still takes what the others acknowledge until the indexers return. Like any debt, this one reaches the nodes' disks up to a second late.
 
-**Tests.** Each half of the fix has a test in `LostDeletionTest` that fails without it.
+**Tests.** Each half of the fix has a test in `LostDeletionTest` that fails without it. `oneThatWasCutShortOnADebtTakesNoLaterWrite` shows what is left, and is expected to fail.

@@ -9,6 +9,7 @@ import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.ReleaseNames;
 import dev.shardlog.recovery.Declarations;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -30,6 +31,16 @@ final class LostDeletionTest {
 
     @Test
     void oneThatWasCutShortTakesNoLaterWrite() {
+        cutShortAndWriteAgain(500, NO_LOSS);
+    }
+
+    @Test
+    @KnownBug(id = "loss-80", failsWith = "the writes after the recovery")
+    void oneThatWasCutShortOnADebtTakesNoLaterWrite() {
+        cutShortAndWriteAgain(2000, ANY_LOSS);
+    }
+
+    private void cutShortAndWriteAgain(int millisUntilLoss, Declarations declared) {
         SimBucket.Rule stalled = createAndStallArchive();
         assertThat(scene.owner(0)).isNotEqualTo(scene.owner(1));
         Wires.Rule cut = scene.world
@@ -37,16 +48,16 @@ final class LostDeletionTest {
                 .drop(message -> message.request() instanceof ReleaseNames
                         && message.to().equals(scene.owner(1)));
         shop.sendTo("indexer-1", "DELETE /products", "", null, unanswered -> {});
-        scene.runMillis(500);
+        scene.runMillis(millisUntilLoss);
         assertThat(cut.hits()).isPositive();
-        recoverWithoutIndexer(stalled, NO_LOSS);
+        recoverWithoutIndexer(stalled, declared);
         cut.lift();
 
         appendAll();
         scene.cluster.node("indexer-1").resume();
         scene.runMillis(10_000);
 
-        assertThat(found()).containsExactlyInAnyOrderElementsOf(IDS);
+        assertThat(found()).as("the writes after the recovery").containsExactlyInAnyOrderElementsOf(IDS);
     }
 
     @Test
