@@ -51,13 +51,18 @@ public final class ShardlogClient implements AutoCloseable {
 
     /** Blocks until one of the nodes has answered, or throws a {@link Failure} that says why none did. */
     public static ShardlogClient connect(List<URI> urls, String token, Trust trust) {
+        return connect(urls, token, trust, "");
+    }
+
+    /** For a program in this zone, as the nodes' configurations name it. An empty name is no zone. */
+    public static ShardlogClient connect(List<URI> urls, String token, Trust trust, String zone) {
         HttpApi http = new HttpApi(urls, token, trust);
         Tls tls = "https".equals(urls.getFirst().getScheme()) ? Tls.client(trust) : Tls.OFF;
         try {
             return new ShardlogClient(
                     http,
                     HttpApi.await(http.routes()),
-                    Credentials.client(token).over(tls));
+                    Credentials.client(token).in(zone).over(tls));
         } catch (Failure unreachable) {
             http.close();
             throw unreachable;

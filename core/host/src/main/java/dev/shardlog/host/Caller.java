@@ -120,6 +120,9 @@ final class Caller extends Connection {
             throw denied;
         }
         standing = response.node() ? Standing.NODE : Standing.CLIENT;
+        if (handshake.zone().differsFrom(response.zone())) {
+            countIn(handshake.zone());
+        }
         if (response.node()) {
             seat.leave();
             trust();

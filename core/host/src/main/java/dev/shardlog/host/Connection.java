@@ -26,6 +26,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     private Loop.Timer handshakeTimer = () -> {};
     private int frameLimit = HANDSHAKE_FRAME_BYTES;
     private int keptInboxBytes = HANDSHAKE_FRAME_BYTES;
+    private @Nullable Zone meter;
     private boolean flushDue;
     private boolean closed;
 
@@ -65,6 +66,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         keptInboxBytes = keptBytes;
     }
 
+    /** Counts every later frame, in both directions. */
+    final void countIn(Zone zone) {
+        meter = zone;
+    }
+
     final int inboxBytes() {
         return inbox.length;
     }
@@ -90,6 +96,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             promise.trySuccess();
             return;
         }
+        count(frame.readableBytes());
         channel().write(frame, promise);
         if (!flushDue) {
             flushDue = true;
@@ -154,6 +161,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private void count(int bytes) {
+        if (meter != null) {
+            meter.count(bytes);
+        }
+    }
+
     private void take(ByteBuf input) {
         int count = Math.min(input.readableBytes(), wanted - filled);
         if (filled + count > inbox.length) {
@@ -172,6 +185,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
                 throw Failure.invalid("a frame of " + wanted + " bytes, where the limit is " + frameLimit);
             }
         } else {
+            count(Integer.BYTES + wanted);
             received(new Frame(inbox, wanted));
             wanted = Integer.BYTES;
             if (inbox.length > keptInboxBytes) {

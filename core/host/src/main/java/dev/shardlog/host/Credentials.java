@@ -12,8 +12,9 @@ public final class Credentials {
     private final String secret;
     private final String token;
     private final Tls tls;
+    private final Zone zone;
 
-    private Credentials(String clusterId, String secret, String token, Tls tls) {
+    private Credentials(String clusterId, String secret, String token, Tls tls, Zone zone) {
         if (token.isEmpty()) {
             throw Failure.invalid("the token is empty");
         }
@@ -21,6 +22,7 @@ public final class Credentials {
         this.secret = secret;
         this.token = token;
         this.tls = tls;
+        this.zone = zone;
     }
 
     /** A node proves the nodes' secret. It serves every request to that secret, and clients' requests to the token. */
@@ -28,17 +30,26 @@ public final class Credentials {
         if (secret.isEmpty() || secret.equals(token)) {
             throw Failure.invalid("the nodes' secret must be set, and differ from the clients' token");
         }
-        return new Credentials(clusterId, secret, token, Tls.OFF);
+        return new Credentials(clusterId, secret, token, Tls.OFF, new Zone(""));
     }
 
     /** A client shows its token. */
     public static Credentials client(String token) {
-        return new Credentials("", "", token, Tls.OFF);
+        return new Credentials("", "", token, Tls.OFF, new Zone(""));
     }
 
     /** The same, proved over TLS. A node's secret then counts only together with a trusted certificate. */
     public Credentials over(Tls transport) {
-        return new Credentials(clusterId, secret, token, transport);
+        return new Credentials(clusterId, secret, token, transport, zone);
+    }
+
+    /** The same, for a process in this zone. An empty name is no zone. */
+    public Credentials in(String zoneName) {
+        return new Credentials(clusterId, secret, token, tls, new Zone(zoneName));
+    }
+
+    public Zone zone() {
+        return zone;
     }
 
     public Tls tls() {

@@ -32,10 +32,10 @@ final class Handshake {
      */
     static final int PROTOCOL = 3;
 
-    record Challenge(int protocol, String clusterId, byte[] nonce) {}
+    record Challenge(int protocol, String clusterId, byte[] nonce, long zone) {}
 
     /** A client's proof is its token. */
-    record Response(int protocol, boolean node, byte[] nonce, byte[] proof) {
+    record Response(int protocol, boolean node, byte[] nonce, byte[] proof, long zone) {
         String token() {
             return new String(proof, UTF_8);
         }
@@ -55,7 +55,11 @@ final class Handshake {
     }
 
     Challenge challenge() {
-        return new Challenge(PROTOCOL, credentials.clusterId(), nonce());
+        return new Challenge(PROTOCOL, credentials.clusterId(), nonce(), zone().tag());
+    }
+
+    Zone zone() {
+        return credentials.zone();
     }
 
     /** Throws a {@code DENIED} failure if the other end is too old. The later of two releases decides. */
@@ -74,13 +78,13 @@ final class Handshake {
         checkProtocol(challenge.protocol());
         if (!credentials.isNode()) {
             return new Response(
-                    PROTOCOL, false, new byte[0], credentials.token().getBytes(UTF_8));
+                    PROTOCOL, false, new byte[0], credentials.token().getBytes(UTF_8), zone().tag());
         }
         if (!challenge.clusterId().equals(credentials.clusterId())) {
             throw denied("it belongs to another cluster");
         }
         byte[] nonce = nonce();
-        return new Response(PROTOCOL, true, nonce, proof("dialer", challenge, nonce));
+        return new Response(PROTOCOL, true, nonce, proof("dialer", challenge, nonce), zone().tag());
     }
 
     Welcome admitNode(Challenge challenge, Response response) {

@@ -40,7 +40,7 @@ class SocketNetworkTest {
     private static final Duration PATIENT = Duration.ofSeconds(50);
     private static final Credentials NODE = Credentials.node("cluster", "secret", "token");
     private static final Handshake.Response CLIENT_HELLO =
-            new Handshake.Response(Handshake.PROTOCOL, false, new byte[0], "token".getBytes(UTF_8));
+            new Handshake.Response(Handshake.PROTOCOL, false, new byte[0], "token".getBytes(UTF_8), Zone.UNNAMED);
     private static final Address ANY_PORT = new Address("127.0.0.1", 0);
 
     @WireName("test.echo")
@@ -252,12 +252,12 @@ class SocketNetworkTest {
     @CsvSource({"1, true, 0.3.0", "1, false, 0.3.0", "2, true, 0.4.0", "2, false, 0.4.0"})
     void aNodeOrClientOfAnEarlierProtocolIsRefusedByName(int protocol, boolean isNode, String release)
             throws IOException {
-        try (Socket old = greet(address, new Handshake.Response(protocol, isNode, new byte[16], new byte[32]))) {
+        try (Socket old = greet(address, new Handshake.Response(protocol, isNode, new byte[16], new byte[32], Zone.UNNAMED))) {
             assertThat(new String(old.getInputStream().readAllBytes(), UTF_8))
                     .contains("DENIED", "shardlog " + release);
         }
         assertThatThrownBy(
-                        () -> new Handshake(NODE).respond(new Handshake.Challenge(protocol, "cluster", new byte[16])))
+                        () -> new Handshake(NODE).respond(new Handshake.Challenge(protocol, "cluster", new byte[16], Zone.UNNAMED)))
                 .hasMessageContaining("shardlog " + release);
     }
 

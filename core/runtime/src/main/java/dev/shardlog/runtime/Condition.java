@@ -53,6 +53,9 @@ public record Condition(
     /** The CPU time of any node's process since it started. */
     public static final String CPU_MICROS = "cpu_micros";
 
+    /** The bytes that a node has exchanged with callers in other zones. */
+    public static final String CROSS_ZONE_BYTES = "cross_zone_bytes";
+
     /** The longest that a metadata member waits before it judges a silent node down. */
     public static final String DOWN_AFTER_MILLIS = "down_after_millis";
 

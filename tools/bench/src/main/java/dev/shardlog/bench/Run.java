@@ -264,7 +264,9 @@ public final class Run {
         checker.register();
         // With no reader during the load, the servers' CPU is that of the log alone.
         double room = site.nodes().map(nodes -> nodes.freeBytes() / 2.0).orElse(0.0);
-        boolean live = indexed
+        // Nor does a bill then hold the checker's own reads across zones.
+        boolean billed = scenario.limits(Metric.CROSS_ZONE_BYTES_PER_BYTE) || scenario.limits(Metric.MONTHLY_DOLLARS);
+        boolean live = (indexed && !billed)
                 || options.randomFaults()
                 || !scenario.consumers().isEmpty()
                 || scenario.limits(Metric.UNCOLLECTED_FRACTION)

@@ -1,5 +1,6 @@
 package dev.shardlog.bench;
 
+import dev.shardlog.bench.load.LoadClients;
 import dev.shardlog.bench.nodes.Folders;
 import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.scenario.Event;
@@ -132,14 +133,14 @@ public final class Site implements AutoCloseable {
         return new HttpApi(urls, otherToken, trust);
     }
 
-    public ShardlogClient connect(List<URI> through) {
-        return ShardlogClient.connect(through, token, trust);
+    public ShardlogClient connect(LoadClients.Zone zone) {
+        return ShardlogClient.connect(zone.urls(), token, trust, zone.name());
     }
 
     /** For each zone of the clients, the URLs that they use: those in it, or all if it has none. */
-    List<List<URI>> urlsByZone(Scenario scenario, Status status) {
+    List<LoadClients.Zone> urlsByZone(Scenario scenario, Status status) {
         if (!scenario.cluster().containsKey("zones")) {
-            return List.of(urls);
+            return List.of(new LoadClients.Zone("", urls));
         }
         Map<String, List<URI>> zones = new TreeMap<>();
         for (Status.NodeView node : status.nodes()) {
@@ -148,7 +149,7 @@ public final class Site implements AutoCloseable {
                     .filter(url -> url.resolve("/").toString().equals(node.http() + "/"))
                     .forEach(own::add);
         }
-        return zones.values().stream().map(own -> own.isEmpty() ? urls : own).toList();
+        return zones.entrySet().stream().map(own -> new LoadClients.Zone(own.getKey(), own.getValue().isEmpty() ? urls : own.getValue())).toList();
     }
 
     /** The processes, if this run started them. No others are ever signalled. */

@@ -81,7 +81,7 @@ class RunTest {
         try (Site site = Site.start(scenario, dir, null, false)) {
             assertThat(site.urlsByZone(scenario, Calls.insist(site.api()::status)))
                     .hasSize(2)
-                    .allSatisfy(urls -> assertThat(urls).hasSize(2));
+                    .allSatisfy(zone -> assertThat(zone.urls()).hasSize(2));
             report = Run.execute(scenario, Catalog.of(scenario), site, new Run.Options(false, false), line -> {});
         }
         assertThat(report.promises())

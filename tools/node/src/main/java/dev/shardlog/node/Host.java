@@ -116,7 +116,7 @@ public final class Host {
                     new Membership(loop, metadata(), self).whenBarred(loop::fail),
                     loop,
                     metadata(),
-                    node.credentials().tls(),
+                    node.credentials(),
                     node.diskMonitor());
         }
         return presence;

@@ -2,7 +2,7 @@ package dev.shardlog.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.host.Tls;
+import dev.shardlog.host.Credentials;
 import dev.shardlog.node.disk.DiskMonitor;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
@@ -16,39 +16,42 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Adds the process's CPU time, the end of its certificate and the state of its disk to whatever its role reports. */
+/** Adds the process's CPU time, its traffic with other zones, the end of its certificate and the state of its disk to whatever its role reports. */
 final class ProcessFigures {
     private static final Duration PERIOD = Duration.ofMillis(250);
 
     private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     private final Presence presence;
     private final Metadata metadata;
-    private final Tls tls;
+    private final Credentials credentials;
     private final DiskMonitor disk;
     private Condition condition = Condition.STARTING;
     private long cpuMicros;
+    private long crossedBytes;
 
-    private ProcessFigures(Loop loop, Metadata metadata, Presence presence, Tls tls, DiskMonitor disk) {
+    private ProcessFigures(Loop loop, Metadata metadata, Presence presence, Credentials credentials, DiskMonitor disk) {
         this.metadata = metadata;
         this.disk = disk;
-        this.tls = tls;
+        this.credentials = credentials;
         this.presence = presence;
         loop.every(PERIOD, () -> {
             cpuMicros = system.getProcessCpuTime() / 1000;
+            crossedBytes = credentials.zone().crossedBytes();
             report(condition);
         });
     }
 
-    static Presence addTo(Presence presence, Loop loop, Metadata metadata, Tls tls, DiskMonitor disk) {
-        return presence.reportingTo(new ProcessFigures(loop, metadata, presence, tls, disk)::report);
+    static Presence addTo(Presence presence, Loop loop, Metadata metadata, Credentials credentials, DiskMonitor disk) {
+        return presence.reportingTo(new ProcessFigures(loop, metadata, presence, credentials, disk)::report);
     }
 
     private void report(Condition now) {
         condition = now;
         Map<String, Long> figures = new TreeMap<>();
         figures.put(Condition.CPU_MICROS, cpuMicros);
+        figures.put(Condition.CROSS_ZONE_BYTES, crossedBytes);
         List<String> problems = new ArrayList<>(disk.problems());
-        tls.expiry().ifPresent(end -> {
+        credentials.tls().expiry().ifPresent(end -> {
             figures.put("certificate_expires_s", end.getEpochSecond());
             if (end.isBefore(Instant.EPOCH.plus(metadata.nowMicros(), ChronoUnit.MICROS))) {
                 figures.put(Condition.CERTIFICATE_ENDED, 1L);

@@ -29,9 +29,12 @@ public final class LoadClients implements AutoCloseable {
     private static final ProducerOptions UNBOUNDED =
             ProducerOptions.DEFAULT.withBufferBytes(Long.MAX_VALUE / 2).withPatience(Duration.ofDays(1));
 
+    /** Where some of the clients are, and the URLs that they use. An empty name is no zone. */
+    public record Zone(String name, List<URI> urls) {}
+
     private final Stage stage;
-    private final Function<List<URI>, ShardlogClient> connector;
-    private final List<List<URI>> zones;
+    private final Function<Zone, ShardlogClient> connector;
+    private final List<Zone> zones;
     private final List<HttpApi> askers;
     private final long mostBacklogBytes = Runtime.getRuntime().maxMemory() / 3;
     private final List<ShardlogClient> clients = new ArrayList<>();
@@ -43,8 +46,7 @@ public final class LoadClients implements AutoCloseable {
     private final Sender errands;
     private long pastAttempts;
 
-    /** Takes the URLs that the clients of each zone use. */
-    public LoadClients(Stage stage, List<List<URI>> zones, Function<List<URI>, ShardlogClient> connector) {
+    public LoadClients(Stage stage, List<Zone> zones, Function<Zone, ShardlogClient> connector) {
         this.stage = stage;
         this.connector = connector;
         this.zones = zones;

@@ -1,5 +1,7 @@
 package dev.shardlog.bench.metrics;
 
+import java.time.Duration;
+import dev.shardlog.client.api.Bill;
 import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.LoadClients;
@@ -29,6 +31,7 @@ public final class Gauges {
     private final Counter puts = new Counter();
     private final Counter gets = new Counter();
     private final Counter snapshotBytes = new Counter();
+    private final Counter crossedBytes = new Counter();
     private final Counter bytes = new Counter();
     private final Counter attempts = new Counter();
     private final Counter pacedEntries = new Counter();
@@ -85,6 +88,7 @@ public final class Gauges {
                     .forEach((node, lists) -> putsAndLists.merge(node, lists, Long::sum));
             puts.sample(askedS, putsAndLists);
             snapshotBytes.sample(askedS, figures(status.nodes(), "snapshot_bytes_uploaded"));
+            crossedBytes.sample(askedS, figures(status.nodes(), Condition.CROSS_ZONE_BYTES));
             pacedEntries.sample(askedS, figures(status.nodes(), "paced_entries"));
             gets.sample(askedS, figures(status.nodes(), "object_gets"));
         });
@@ -152,6 +156,20 @@ public final class Gauges {
     Figure snapshotBytesPerByte(double fromS, double toS) {
         return new Figure.Ratio(
                 stage.part().leads() ? snapshotBytes.between(fromS, toS) : 0, bytes.between(fromS, toS));
+    }
+
+    Figure crossZoneBytesPerByte(double fromS, double toS) {
+        return new Figure.Ratio(stage.part().leads() ? crossedBytes.between(fromS, toS) : 0, bytes.between(fromS, toS));
+    }
+
+    /** This part's share: the storage of what it wrote, and all traffic if it leads. */
+    Bill bill(double fromS, double toS, Duration retention, boolean onBrokers) {
+        double spanS = toS - fromS;
+        Bill storage = Bill.ofStorage(bytes.between(fromS, toS) / spanS, retention, onBrokers);
+        return stage.part().leads()
+                ? storage.plus(Bill.ofTraffic(
+                        crossedBytes.between(fromS, toS) / spanS, puts(fromS, toS) / spanS, gets(fromS, toS) / spanS))
+                : storage;
     }
 
     Figure attemptsPerWrite(double fromS, double toS) {

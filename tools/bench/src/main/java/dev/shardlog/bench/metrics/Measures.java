@@ -1,5 +1,8 @@
 package dev.shardlog.bench.metrics;
 
+import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.bench.Site;
+import dev.shardlog.client.api.Bill;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.load.Queries;
@@ -119,6 +122,10 @@ public record Measures(
         for (Metric metric : Metric.values()) {
             all.put(metric.label(), of(metric, Scope.WHOLE, () -> acks));
         }
+        Bill bill = bill(0, loadS);
+        all.put(Metric.MONTHLY_DOLLARS.label() + ".transfer", new Total(bill.transfer()));
+        all.put(Metric.MONTHLY_DOLLARS.label() + ".requests", new Total(bill.requests()));
+        all.put(Metric.MONTHLY_DOLLARS.label() + ".storage", new Total(bill.storage()));
         queries.waitsByKind()
                 .forEach((kind, waits) -> all.put(
                         Metric.QUERY_P99_MS.label() + "." + kind,
@@ -187,6 +194,8 @@ public record Measures(
             case REFRESH_MAX_MS -> quantile(1, Spread.of(List.of(loads.refreshes()), fromS, toS));
             case FLOOD_SERVED_PER_S -> perSecond(queries.flooded(), queries.hasFlood(), fromS, toS);
             case SNAPSHOT_BYTES_PER_BYTE -> gauges.snapshotBytesPerByte(fromS, toS);
+            case CROSS_ZONE_BYTES_PER_BYTE -> gauges.crossZoneBytesPerByte(fromS, toS);
+            case MONTHLY_DOLLARS -> new Total(bill(fromS, toS).total());
             case ATTEMPTS_PER_WRITE ->
                 gauges.attemptsPerWrite(fromS, scope.toS() < stage.scenario().durationS() ? toS : FOR_EVER);
             case PACED_ENTRIES -> new Worst(gauges.pacedEntries(fromS, toS));
@@ -198,6 +207,12 @@ public record Measures(
             }
             case UNCOLLECTED_FRACTION -> new Worst(uncollectedFraction);
         };
+    }
+
+    /** A period with shards on both backends is priced on brokers' disks, which are the dearer. */
+    private Bill bill(double fromS, double toS) {
+        boolean onObjects = switches.soleBackend(fromS, toS).equals(Optional.of(ClusterOptions.OBJECTS));
+        return gauges.bill(fromS, toS, Site.optionsOf(stage.scenario()).retentionPeriod(), !onObjects);
     }
 
     private static Figure perSecond(Waits waits, boolean measured, double fromS, double toS) {

@@ -1,0 +1,42 @@
+package dev.shardlog.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * The zone that a process is in, and its traffic with other zones. The end that accepted a connection counts both
+ * directions, so the sum over the nodes has each byte once, clients' too. Any thread may call.
+ */
+public final class Zone {
+    /** The tag of a process that names no zone. */
+    static final long UNNAMED = 0;
+
+    private final long tag;
+    private final LongAdder crossedBytes = new LongAdder();
+
+    /** An empty name is no zone. */
+    Zone(String name) {
+        tag = name.isEmpty() ? UNNAMED : UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits();
+    }
+
+    /** Stands for the name in a handshake, whose frames are too small for a name of any length. */
+    long tag() {
+        return tag;
+    }
+
+    /** Whether both ends name a zone, and not the same one. */
+    boolean differsFrom(long otherTag) {
+        return tag != UNNAMED && otherTag != UNNAMED && tag != otherTag;
+    }
+
+    void count(int bytes) {
+        crossedBytes.add(bytes);
+    }
+
+    /** The bytes of frames to and from callers in other zones, without the headers of TCP and TLS. */
+    public long crossedBytes() {
+        return crossedBytes.sum();
+    }
+}
