@@ -38,17 +38,25 @@ import java.util.function.Predicate;
 public final class ObjectBackend implements Backend {
 
     private static final int SERVICES_TRIED = 3;
+    private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
     private final Loop loop;
     private final Network network;
     private final Registry registry;
+    private final String zone;
     private final ServiceHealth health;
     private final Map<Placement.Holder, ServiceLink> links = new LinkedHashMap<>();
 
     /** When this node last sealed each segment, oldest first. Its reads of one soon after are those of a takeover. */
     private final LinkedHashMap<SegmentId, Long> sealed = new LinkedHashMap<>();
 
+    /** For a node that is in no zone. */
     public ObjectBackend(Loop loop, Network network, Registry registry) {
+        this(loop, network, registry, "");
+    }
+
+    public ObjectBackend(Loop loop, Network network, Registry registry, String zone) {
+        this.zone = zone;
         this.loop = loop;
         this.network = network;
         this.registry = registry;
@@ -61,14 +69,14 @@ public final class ObjectBackend implements Backend {
         loop.every(loop.timings().serviceProbe(), this::tick);
     }
 
-    /** Shards are dealt round the services. Only those of a service that cannot take them are dealt again. */
+    /** Shards are dealt round the services. Only those of a service that cannot take them are dealt again, to all zones. */
     @Override
     public Optional<Placement> place(int shard) {
         List<Registry.Server> all = registry.servers();
         if (all.isEmpty()) {
             return Optional.empty();
         }
-        Registry.Server chosen = all.get(shard % all.size());
+        Registry.Server chosen = firstChoice(shard, all);
         if (!qualifies(chosen, ServiceLink::isWell)) {
             // The few that are well could not carry all shards, so then those on probation take theirs too. When every
             // service is stalled the store is at fault, and moving would not help.
@@ -85,6 +93,18 @@ public final class ObjectBackend implements Backend {
             chosen = fit.contains(chosen) ? chosen : fit.get(shard / all.size() % fit.size());
         }
         return Optional.of(new Placement(List.of(chosen.holder())));
+    }
+
+    /** A service in this node's zone, where that has enough of them, since bytes between zones cost money. */
+    private Registry.Server firstChoice(int shard, List<Registry.Server> all) {
+        List<Registry.Server> near = all.stream()
+                .filter(server -> server.zone().equals(zone) && !server.isRetiring())
+                .toList();
+        if (near.isEmpty() || all.stream().allMatch(server -> server.zone().equals(zone)) || !registry.isSelfSufficient(zone)) {
+            return all.get(shard % all.size());
+        }
+        // A zone's writers may own every third shard, which a remainder would give to one service of three.
+        return near.get((int) (shard * GOLDEN_RATIO % 1 * near.size()));
     }
 
     @Override

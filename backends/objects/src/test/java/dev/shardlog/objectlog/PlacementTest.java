@@ -2,6 +2,10 @@ package dev.shardlog.objectlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.loglet.Backend;
+import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.testkit.Cpu;
@@ -31,6 +35,29 @@ class PlacementTest {
         assertThat(spread().values()).containsExactly(129, 127);
         assertThat(IntStream.range(0, 256).filter(shard -> shard % 3 != 1))
                 .allMatch(shard -> scene.placed(shard).equals(Services.name(shard % 3)));
+    }
+
+    @Test
+    void aWriterKeepsToItsZoneAndLeavesItOnlyWhileAServiceThereIsDown() {
+        Scene zoned = new Scene(9, ObjectTuning.DEFAULT);
+        IntStream.range(0, 9).forEach(service -> zoned.services.restartIn(Services.name(service), "zone-" + service % 3));
+        SimNode node = zoned.world.start("near");
+        Backend near = new ObjectBackend(node, node.network(), zoned.registry.view(node), "zone-1");
+        Supplier<Map<String, Long>> everyThirdShard = () -> {
+            zoned.pass(100);
+            return IntStream.iterate(1, shard -> shard < 256, shard -> shard + 3)
+                    .mapToObj(shard -> near.place(shard).orElseThrow().holders().getFirst().name())
+                    .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+        };
+        Map<String, Long> atFirst = everyThirdShard.get();
+        assertThat(atFirst).containsOnlyKeys("log-1", "log-4", "log-7");
+        assertThat(atFirst.values()).allMatch(shards -> shards >= 26 && shards <= 31);
+
+        atFirst.keySet().stream().sorted().forEach(zoned.services::kill);
+        assertThat(everyThirdShard.get()).containsOnlyKeys("log-0", "log-2", "log-3", "log-5", "log-6", "log-8");
+
+        atFirst.keySet().stream().sorted().forEach(name -> zoned.services.restartIn(name, "zone-1"));
+        assertThat(everyThirdShard.get()).isEqualTo(atFirst);
     }
 
     @Test

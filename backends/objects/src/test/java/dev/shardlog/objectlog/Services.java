@@ -74,10 +74,19 @@ class Services implements LogletConformance.Servers {
         return bucket.view(node);
     }
 
+    void restartIn(String name, String zone) {
+        node(name).kill();
+        start(name, zone);
+    }
+
     private void start(String name) {
+        start(name, "zone");
+    }
+
+    private void start(String name, String zone) {
         SimNode node = world.start(name);
         nodes.put(name, node);
-        Presence presence = registry.join(node, "zone");
+        Presence presence = registry.join(node, zone);
         new ObjectLog(node, node.network(), bucketOf(node), registry.view(node), presence, tuning);
     }
 }

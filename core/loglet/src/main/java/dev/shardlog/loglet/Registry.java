@@ -50,6 +50,11 @@ public interface Registry {
     /** Sorted by name. The same list is returned until a server changes. */
     List<Server> servers();
 
+    /** Whether a zone's servers are enough for its own writers: they would carry at most half again an even share. */
+    default boolean isSelfSufficient(String zone) {
+        return true;
+    }
+
     /**
      * A point from 0 up to 1. The shards are spaced evenly, and those of one writer lie together, so it may shift when
      * any shard changes owner.

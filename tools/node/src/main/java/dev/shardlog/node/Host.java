@@ -69,6 +69,10 @@ public final class Host {
         return loop;
     }
 
+    public String zone() {
+        return node.config().zone();
+    }
+
     public Network network() {
         return network;
     }

@@ -1,5 +1,8 @@
 package dev.shardlog.cluster.backends;
 
+import dev.shardlog.cluster.Role;
+import java.util.Collections;
+import java.util.HashMap;
 import dev.shardlog.cluster.AddedBrokers;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
@@ -45,6 +48,7 @@ public final class BackendRegistry implements Registry {
     private Map<String, Stored> values = Map.of();
     private List<String> waiting = List.of();
     private List<Server> servers = List.of();
+    private final Map<String, Boolean> selfSufficient = new HashMap<>();
 
     public BackendRegistry(Metadata metadata, String backend) {
         this.metadata = metadata;
@@ -64,6 +68,7 @@ public final class BackendRegistry implements Registry {
         if (members != listed || state.settings() != settings || !waiting.equals(waitedBefore)) {
             settings = state.settings();
             listed = members;
+            selfSufficient.clear();
             List<Server> latest = members.values().stream()
                     .filter(member -> member.backend().equals(backend))
                     .map(member -> new Server(
@@ -79,6 +84,25 @@ public final class BackendRegistry implements Registry {
             servers = latest.equals(servers) ? servers : latest;
         }
         return servers;
+    }
+
+    /** Members that are down count too, so that a fault does not move the shards of other zones. */
+    @Override
+    public boolean isSelfSufficient(String zone) {
+        List<Server> all = servers();
+        return selfSufficient.computeIfAbsent(zone, absent -> {
+            List<String> serving = all.stream().filter(server -> !server.isRetiring()).map(Server::zone).toList();
+            List<String> writing = listed.values().stream()
+                    .filter(member -> member.role() == Role.WRITER)
+                    .map(Member::zone)
+                    .toList();
+            return isSelfSufficient(zone, serving, writing);
+        });
+    }
+
+    static boolean isSelfSufficient(String zone, List<String> serversZones, List<String> writersZones) {
+        return 2L * Collections.frequency(writersZones, zone) * serversZones.size()
+                <= 3L * Collections.frequency(serversZones, zone) * writersZones.size();
     }
 
     @Override

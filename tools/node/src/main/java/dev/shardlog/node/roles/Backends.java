@@ -34,7 +34,7 @@ final class Backends implements Function<String, Backend> {
         Registry registry = new BackendRegistry(host.metadata(), name);
         return switch (spec.servedBy()) {
             case BROKER -> new BrokerBackend(host.loop(), host.network(), registry);
-            case OBJECT_LOG -> new ObjectBackend(host.loop(), host.network(), registry);
+            case OBJECT_LOG -> new ObjectBackend(host.loop(), host.network(), registry, host.zone());
             default -> throw new IllegalStateException("no backend is served by " + spec.servedBy());
         };
     }
