@@ -17,7 +17,7 @@ import java.util.List;
 @Compact
 @WireName("broker.append-blocks")
 public record AppendBlocks(long incarnation, byte[] blocks, List<SegmentId> closed)
-        implements Request<AppendBlocks.Synced> {
+        implements Request<AppendBlocks.Synced>, Request.CarriesLog {
     /** Only a writer that has given up on the broker sends one. */
     boolean isProbe() {
         return blocks.length == 0 && closed.isEmpty();

@@ -10,4 +10,4 @@ import dev.shardlog.runtime.WireName;
  * @param broker where the copy is to lie. Another that has come to listen at its address refuses
  */
 @WireName("broker.repair-blocks")
-public record RepairBlocks(String broker, byte[] blocks) implements Request<Done> {}
+public record RepairBlocks(String broker, byte[] blocks) implements Request<Done>, Request.CarriesLog {}

@@ -40,8 +40,9 @@ final class Caller extends Connection {
     private final Challenge challenge;
     private final Map<String, Service<?, ?>> services;
     private final Backlog.Share backlog;
+    private final CompressionBudget budget;
     private final ConnectionLimit.Seat seat;
-    private final Queue<ByteBuf> unsent = new ArrayDeque<>();
+    private final Queue<Outgoing> unsent = new ArrayDeque<>();
     private Standing standing = Standing.STRANGER;
 
     Caller(
@@ -50,6 +51,7 @@ final class Caller extends Connection {
             ClientConnections clients,
             Map<String, Service<?, ?>> services,
             Backlog backlog,
+ CompressionBudget budget,
             ConnectionLimit.Seat seat) {
         super(loop);
         this.loop = loop;
@@ -57,6 +59,7 @@ final class Caller extends Connection {
         this.clients = clients;
         this.challenge = handshake.challenge();
         this.services = services;
+        this.budget = budget;
         this.seat = seat;
         this.backlog = backlog.share(() -> close(Failure.unknown("its answers are not being read")));
     }
@@ -107,20 +110,26 @@ final class Caller extends Connection {
     }
 
     private void admit(Response response) {
+        boolean far = handshake.zone().differsFrom(response.zone());
         try {
             Handshake.checkProtocol(response.protocol());
             if (response.node() && Tls.isAnonymous(channel())) {
                 throw new Failure(Failure.Kind.DENIED, "a node needs a certificate from the cluster's authority");
             }
             client = response.node() ? null : clients.admit(this, response.token());
-            send(Frames.encode(
-                    Frames.HANDSHAKE, 0, response.node() ? handshake.admitNode(challenge, response) : Welcome.CLIENT));
+            Welcome welcome = response.node()
+                    ? handshake.admitNode(challenge, response)
+                    : new Welcome(new byte[0], far && clients.grantStream(this));
+            send(Frames.encode(Frames.HANDSHAKE, 0, welcome));
+            if (welcome.compress()) {
+                compressWithin(budget);
+            }
         } catch (Failure denied) {
             send(Frames.failure(0, denied));
             throw denied;
         }
         standing = response.node() ? Standing.NODE : Standing.CLIENT;
-        if (handshake.zone().differsFrom(response.zone())) {
+        if (far) {
             countIn(handshake.zone());
         }
         if (response.node()) {
@@ -143,18 +152,20 @@ final class Caller extends Connection {
             }
             asked.refuseWhatOnlyNodesMay();
         }
+        // A client's answers are small, and a stream toward it would more than double what it may hold here.
+        boolean compressible = standing == Standing.NODE && request instanceof Request.CarriesLog;
         loop.when(
-                service.handler().answer(request, part -> reply(Frames.PART, call, part)),
-                answer -> reply(Frames.ANSWER, call, answer),
+                service.handler().answer(request, part -> reply(Frames.PART, call, part, compressible)),
+                answer -> reply(Frames.ANSWER, call, answer, compressible),
                 failure -> refuse(call, failure));
     }
 
-    private void reply(byte kind, long call, Object body) {
+    private void reply(byte kind, long call, Object body, boolean compressible) {
         if (!channel().isActive()) {
             return;
         }
         try {
-            if (!offer(Frames.encode(kind, call, body))) {
+            if (!offer(Frames.encode(kind, call, body), compressible)) {
                 refuse(call, Failure.unknown("the answer was dropped, because earlier ones are not being read"));
             }
         } catch (Failure tooLarge) {
@@ -163,17 +174,17 @@ final class Caller extends Connection {
     }
 
     private void refuse(long call, Failure failure) {
-        if (!offer(Frames.failure(call, failure))) {
+        if (!offer(Frames.failure(call, failure), false)) {
             close(Failure.unknown("its answers are not being read"));
         }
     }
 
-    private boolean offer(ByteBuf frame) {
+    private boolean offer(ByteBuf frame, boolean compressible) {
         if (!backlog.admit(frame.readableBytes())) {
             frame.release();
             return false;
         }
-        unsent.add(frame);
+        unsent.add(new Outgoing(frame, compressible));
         pump();
         return true;
     }
@@ -181,14 +192,14 @@ final class Caller extends Connection {
     /** Hands frames to the socket while it takes them. A closed one takes all, and drops them. */
     private void pump() {
         while (!unsent.isEmpty() && (channel().isWritable() || !channel().isActive())) {
-            ByteBuf frame = unsent.remove();
-            int size = frame.readableBytes();
+            Outgoing next = unsent.remove();
+            int size = next.frame().readableBytes();
             if (size <= Backlog.SMALL_MESSAGE_BYTES) {
                 backlog.remove(size);
-                send(frame);
+                send(next);
             } else {
                 // The socket's own buffer takes one frame of any size, so a large one counts until it has left.
-                send(frame, () -> backlog.remove(size));
+                send(next, () -> backlog.remove(size));
             }
         }
     }

@@ -1,5 +1,7 @@
 package dev.shardlog.host;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
 import java.util.LinkedHashMap;
@@ -7,6 +9,10 @@ import java.util.Map;
 
 /** The clients that are connected to one listener, with the token that each came in on. */
 final class ClientConnections {
+    /** The clients that may compress at once, each of which takes 0.6 MB outside the heap. Later ones send plain frames. */
+    static final int MOST_STREAMS = 128;
+
+    private final Set<Caller> compressing = new HashSet<>();
     private final Map<Caller, String> connected = new LinkedHashMap<>();
     private Tokens tokens;
 
@@ -20,7 +26,12 @@ final class ClientConnections {
         return principal;
     }
 
+    boolean grantStream(Caller caller) {
+        return compressing.size() < MOST_STREAMS && compressing.add(caller);
+    }
+
     void left(Caller caller) {
+        compressing.remove(caller);
         connected.remove(caller);
     }
 

@@ -21,12 +21,16 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     private static final int HANDSHAKE_FRAME_BYTES = 512;
     private static final int KEPT_INBOX_BYTES = 2 << 20;
 
+    /** A frame on its way out. Queues and their limits count its plain bytes. */
+    record Outgoing(ByteBuf frame, boolean compressible) {}
+
     private final EventLoop loop;
     private @Nullable Channel channel;
     private Loop.Timer handshakeTimer = () -> {};
     private int frameLimit = HANDSHAKE_FRAME_BYTES;
     private int keptInboxBytes = HANDSHAKE_FRAME_BYTES;
     private @Nullable Zone meter;
+    private @Nullable Compression compression;
     private boolean flushDue;
     private boolean closed;
 
@@ -71,16 +75,27 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         meter = zone;
     }
 
+    /** Accepts compressed frames from now on, and compresses those that carry the log. */
+    final void compressWithin(CompressionBudget budget) {
+        if (!closed) {
+            compression = new Compression(budget::spend);
+        }
+    }
+
     final int inboxBytes() {
         return inbox.length;
     }
 
     final void send(ByteBuf frame) {
+        send(new Outgoing(frame, false));
+    }
+
+    final void send(Outgoing frame) {
         write(frame, channel().voidPromise());
     }
 
     /** {@code gone} runs once the frame has left this process, or has been dropped. */
-    final void send(ByteBuf frame, Runnable gone) {
+    final void send(Outgoing frame, Runnable gone) {
         write(frame, channel().newPromise().addListener(written -> {
             gone.run();
             if (!written.isSuccess()) {
@@ -90,13 +105,18 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught, or the promise's listener.
-    private void write(ByteBuf frame, ChannelPromise promise) {
+    private void write(Outgoing outgoing, ChannelPromise promise) {
+        ByteBuf frame = outgoing.frame();
         if (closed) {
             frame.release();
             promise.trySuccess();
             return;
         }
-        count(frame.readableBytes());
+        int plainBytes = frame.readableBytes();
+        if (compression != null && outgoing.compressible()) {
+            frame = compression.deflate(frame);
+        }
+        count(frame.readableBytes(), plainBytes);
         channel().write(frame, promise);
         if (!flushDue) {
             flushDue = true;
@@ -112,6 +132,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             return;
         }
         closed = true;
+        if (compression != null) {
+            compression.close();
+        }
         handshakeTimer.cancel();
         if (channel != null) {
             Sockets.close(channel.flush());
@@ -161,9 +184,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void count(int bytes) {
+    private void count(int bytes, int plainBytes) {
         if (meter != null) {
-            meter.count(bytes);
+            meter.count(bytes, plainBytes);
         }
     }
 
@@ -185,8 +208,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
                 throw Failure.invalid("a frame of " + wanted + " bytes, where the limit is " + frameLimit);
             }
         } else {
-            count(Integer.BYTES + wanted);
-            received(new Frame(inbox, wanted));
+            Frame frame = compression != null && inbox[1] == Frames.COMPRESSED
+                    ? compression.inflate(inbox, wanted)
+                    : new Frame(inbox, wanted);
+            count(Integer.BYTES + wanted, Integer.BYTES + frame.length());
+            received(frame);
             wanted = Integer.BYTES;
             if (inbox.length > keptInboxBytes) {
                 inbox = new byte[keptInboxBytes];

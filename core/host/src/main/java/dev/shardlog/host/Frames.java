@@ -32,6 +32,9 @@ final class Frames {
     static final byte ANSWER = 4;
     static final byte FAILURE = 5;
 
+    /** Holds another frame, and has the layout of {@link Compression}. */
+    static final byte COMPRESSED = 6;
+
     static final int HEADER_BYTES = 15;
     static final int MAX_BYTES = Network.MAX_MESSAGE_BYTES + HEADER_BYTES + 255;
 

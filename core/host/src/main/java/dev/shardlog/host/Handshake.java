@@ -41,9 +41,8 @@ final class Handshake {
         }
     }
 
-    record Welcome(byte[] proof) {
-        static final Welcome CLIENT = new Welcome(new byte[0]);
-    }
+    /** @param compress whether the dialer may send compressed frames. A node may then be sent some too */
+    record Welcome(byte[] proof, boolean compress) {}
 
     private final Credentials credentials;
 
@@ -91,7 +90,7 @@ final class Handshake {
         if (!MessageDigest.isEqual(response.proof(), proof("dialer", challenge, response.nonce()))) {
             throw denied("the nodes' secret is wrong");
         }
-        return new Welcome(proof("listener", challenge, response.nonce()));
+        return new Welcome(proof("listener", challenge, response.nonce()), zone().differsFrom(response.zone()));
     }
 
     void verify(Challenge challenge, Response response, Welcome welcome) {

@@ -39,7 +39,7 @@ final class Peer {
     private static final long SWEEP_GAP_NS = Duration.ofMillis(5).toNanos();
 
     /** What all of one network's peers use. */
-    record Dialer(EventLoop loop, Tls tls, Handshake handshake, boolean asNode, Worker resolver, Backlog backlog) {}
+    record Dialer(EventLoop loop, Tls tls, Handshake handshake, boolean asNode, Worker resolver, Backlog backlog, CompressionBudget budget) {}
 
     private record Call<R>(Type answerType, long deadlineNs, Consumer<R> earlyParts, CompletableFuture<R> result) {}
 
@@ -48,7 +48,7 @@ final class Peer {
     private final Address address;
     private final Backlog.Share backlog;
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
-    private final Map<Long, ByteBuf> unsent = new LinkedHashMap<>();
+    private final Map<Long, Connection.Outgoing> unsent = new LinkedHashMap<>();
     private long lastCall;
 
     private @Nullable Line line;
@@ -77,7 +77,7 @@ final class Peer {
         }
         long deadlineNs = loop.nowNs() + timeout.toNanos();
         calls.put(id, new Call<>(Wire.answerType(request.getClass()), deadlineNs, earlyParts, result));
-        unsent.put(id, frame);
+        unsent.put(id, new Connection.Outgoing(frame, request instanceof Request.CarriesLog));
         sweepBy(deadlineNs);
         if (line == null) {
             line = new Line();
@@ -115,10 +115,10 @@ final class Peer {
 
     private void fail(List<Long> ids, Failure failure) {
         for (Long id : ids) {
-            ByteBuf frame = unsent.remove(id);
-            if (frame != null) {
-                backlog.remove(frame.readableBytes());
-                frame.release();
+            Connection.Outgoing waiting = unsent.remove(id);
+            if (waiting != null) {
+                backlog.remove(waiting.frame().readableBytes());
+                waiting.frame().release();
             }
             Call<?> call = calls.remove(id);
             if (call != null) {
@@ -182,12 +182,12 @@ final class Peer {
         }
 
         void pump() {
-            Iterator<ByteBuf> frames = unsent.values().iterator();
+            Iterator<Outgoing> frames = unsent.values().iterator();
             while (welcomed && frames.hasNext() && channel().isWritable()) {
-                ByteBuf frame = frames.next();
+                Outgoing next = frames.next();
                 frames.remove();
-                backlog.remove(frame.readableBytes());
-                send(frame);
+                backlog.remove(next.frame().readableBytes());
+                send(next);
             }
         }
 
@@ -203,7 +203,11 @@ final class Peer {
                 response = dialer.handshake().respond(challenge);
                 send(Frames.encode(Frames.HANDSHAKE, 0, response));
             } else {
-                dialer.handshake().verify(challenge, response, frame.step(Welcome.class));
+                Welcome welcome = frame.step(Welcome.class);
+                dialer.handshake().verify(challenge, response, welcome);
+                if (welcome.compress()) {
+                    compressWithin(dialer.budget());
+                }
                 trust();
                 welcomed = true;
                 warned = false;

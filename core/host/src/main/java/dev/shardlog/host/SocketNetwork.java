@@ -37,7 +37,8 @@ public final class SocketNetwork implements Network {
                 new Handshake(credentials),
                 credentials.isNode(),
                 loop.worker("resolver"),
-                new Backlog());
+                new Backlog(),
+ new CompressionBudget(loop::nowNs));
     }
 
     /**
@@ -55,7 +56,7 @@ public final class SocketNetwork implements Network {
                 address,
                 dialer.tls()::acceptBinary,
                 channel -> List.of(new Caller(
-                        loop, dialer.handshake(), clients, services, dialer.backlog(), seats.take(channel)))));
+                        loop, dialer.handshake(), clients, services, dialer.backlog(), dialer.budget(), seats.take(channel)))));
         return new Address(address.host(), port);
     }
 

@@ -2,6 +2,7 @@ package dev.shardlog.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.luben.zstd.util.Native;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -15,10 +16,15 @@ public final class Zone {
 
     private final long tag;
     private final LongAdder crossedBytes = new LongAdder();
+    private final LongAdder plainBytes = new LongAdder();
 
     /** An empty name is no zone. */
     Zone(String name) {
         tag = name.isEmpty() ? UNNAMED : UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits();
+        if (tag != UNNAMED) {
+            // Unpacking zstd takes many milliseconds, which no loop should wait for.
+            Native.load();
+        }
     }
 
     /** Stands for the name in a handshake, whose frames are too small for a name of any length. */
@@ -31,12 +37,18 @@ public final class Zone {
         return tag != UNNAMED && otherTag != UNNAMED && tag != otherTag;
     }
 
-    void count(int bytes) {
+    void count(int bytes, int uncompressed) {
         crossedBytes.add(bytes);
+        plainBytes.add(uncompressed);
     }
 
     /** The bytes of frames to and from callers in other zones, without the headers of TCP and TLS. */
     public long crossedBytes() {
         return crossedBytes.sum();
+    }
+
+    /** What those bytes would be without compression. */
+    public long plainBytes() {
+        return plainBytes.sum();
     }
 }

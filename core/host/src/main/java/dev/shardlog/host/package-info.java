@@ -7,6 +7,7 @@
  * <p>{@link dev.shardlog.host.SocketNetwork} keeps one {@code Peer} for each address that it calls, and one
  * {@code Caller} for each connection that it accepts. Both are a {@code Connection}, which cuts the stream into
  * {@code Frames}. A {@code Handshake} first proves that both ends hold the same {@link dev.shardlog.host.Credentials}.
+ * Between two {@link dev.shardlog.host.Zone}s, frames that carry the log pass through {@code Compression}.
  * Beneath all of it, and beneath HTTP, may lie {@link dev.shardlog.host.Tls}.
  *
  * <p>{@link dev.shardlog.host.HttpServer} hands whole requests to a handler, one at a time on each connection.

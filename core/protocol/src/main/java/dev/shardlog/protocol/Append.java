@@ -15,7 +15,7 @@ import java.util.List;
 @Compact
 @WireName("writer.append")
 public record Append(byte[] entries, long aliases, UsedNames pending)
-        implements Request<Append.Answers>, Request.FromClient {
+        implements Request<Append.Answers>, Request.CarriesLog, Request.FromClient {
     public Append(byte[] entries, long aliases) {
         this(entries, aliases, UsedNames.NONE);
     }

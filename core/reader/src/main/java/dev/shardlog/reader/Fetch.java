@@ -9,7 +9,7 @@ import java.util.List;
 /** Asks a writer what it has released in several shards. It waits up to {@code waitMillis} for any to have news. */
 @Compact
 @WireName("writer.fetch")
-public record Fetch(List<Cursor> cursors, int waitMillis) implements Request<Fetch.News> {
+public record Fetch(List<Cursor> cursors, int waitMillis) implements Request<Fetch.News>, Request.CarriesLog {
     /**
      * One reader's place.
      *

@@ -8,7 +8,7 @@ import java.util.List;
 /** Asks a {@link TailRelay} for released writes of several shards. It waits a short while for any to have news. */
 @Compact
 @WireName("relay.fetch")
-public record RelayFetch(List<Fetch.Cursor> cursors) implements Request<RelayFetch.News> {
+public record RelayFetch(List<Fetch.Cursor> cursors) implements Request<RelayFetch.News>, Request.CarriesLog {
     /**
      * News for one cursor.
      *

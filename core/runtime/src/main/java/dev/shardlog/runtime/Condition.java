@@ -56,6 +56,9 @@ public record Condition(
     /** The bytes that a node has exchanged with callers in other zones. */
     public static final String CROSS_ZONE_BYTES = "cross_zone_bytes";
 
+    /** What those bytes would be without compression. */
+    public static final String CROSS_ZONE_PLAIN_BYTES = "cross_zone_plain_bytes";
+
     /** The longest that a metadata member waits before it judges a silent node down. */
     public static final String DOWN_AFTER_MILLIS = "down_after_millis";
 

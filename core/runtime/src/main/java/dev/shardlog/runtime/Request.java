@@ -6,6 +6,12 @@ package dev.shardlog.runtime;
  */
 @SuppressWarnings("UnusedTypeParameter") // Network and Wire read it.
 public interface Request<R> {
+    /**
+     * Marks the requests that carry the log, or whose answers do. Only they are compressed between zones. Neither may hold a secret,
+     * since the sizes of compressed messages tell what those have in common.
+     */
+    interface CarriesLog {}
+
     /** Marks the requests that a client's token allows. All others need the nodes' secret. */
     interface FromClient {
         /** Whether the token needs the right to write. */

@@ -28,6 +28,7 @@ final class ProcessFigures {
     private Condition condition = Condition.STARTING;
     private long cpuMicros;
     private long crossedBytes;
+    private long plainBytes;
 
     private ProcessFigures(Loop loop, Metadata metadata, Presence presence, Credentials credentials, DiskMonitor disk) {
         this.metadata = metadata;
@@ -37,6 +38,7 @@ final class ProcessFigures {
         loop.every(PERIOD, () -> {
             cpuMicros = system.getProcessCpuTime() / 1000;
             crossedBytes = credentials.zone().crossedBytes();
+            plainBytes = credentials.zone().plainBytes();
             report(condition);
         });
     }
@@ -50,6 +52,7 @@ final class ProcessFigures {
         Map<String, Long> figures = new TreeMap<>();
         figures.put(Condition.CPU_MICROS, cpuMicros);
         figures.put(Condition.CROSS_ZONE_BYTES, crossedBytes);
+        figures.put(Condition.CROSS_ZONE_PLAIN_BYTES, plainBytes);
         List<String> problems = new ArrayList<>(disk.problems());
         credentials.tls().expiry().ifPresent(end -> {
             figures.put("certificate_expires_s", end.getEpochSecond());

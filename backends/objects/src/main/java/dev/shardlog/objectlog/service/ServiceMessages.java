@@ -28,7 +28,7 @@ public final class ServiceMessages {
     @Compact
     @WireName("objects.upload-blocks")
     public record UploadBlocks(long incarnation, long sender, byte[] blocks, List<SegmentId> closed, int patienceMillis)
-            implements Request<Progress> {}
+            implements Request<Progress>, Request.CarriesLog {}
 
     /**
      * What has become of a message's blocks so far, as bit sets over their indexes. A block that the last answer leaves
@@ -62,7 +62,7 @@ public final class ServiceMessages {
     @WireName("objects.read-uploads")
     public record ReadUploads(
             long incarnation, SegmentId segment, long offset, long limit, int maxBytes, boolean urgent)
-            implements Request<Blocks> {
+            implements Request<Blocks>, Request.CarriesLog {
         public ReadUploads at(long earlier) {
             return new ReadUploads(incarnation, segment, earlier, limit, maxBytes, urgent);
         }

@@ -1,0 +1,27 @@
+package dev.shardlog.host;
+
+import java.util.function.LongSupplier;
+
+/** Keeps compression to about a quarter of a loop's time. Frames beyond it go plain, so a flood costs money and not waits. */
+final class CompressionBudget {
+    static final long BYTES_PER_S = 64_000_000;
+    static final long BURST_BYTES = 4 << 20;
+
+    private final LongSupplier clockNs;
+    private double creditBytes = BURST_BYTES;
+    private long creditedAtNs;
+
+    CompressionBudget(LongSupplier clockNs) {
+        this.clockNs = clockNs;
+        this.creditedAtNs = clockNs.getAsLong();
+    }
+
+    boolean spend(int bytes) {
+        long nowNs = clockNs.getAsLong();
+        creditBytes = Math.min(BURST_BYTES, creditBytes + (nowNs - creditedAtNs) / 1e9 * BYTES_PER_S);
+        creditedAtNs = nowNs;
+        boolean affordable = bytes <= creditBytes;
+        creditBytes -= affordable ? bytes : 0;
+        return affordable;
+    }
+}
