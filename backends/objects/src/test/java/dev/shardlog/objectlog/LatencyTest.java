@@ -12,6 +12,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The latency and request targets, in simulated time. {@code -Dtrials=40} gives steadier figures. */
 class LatencyTest {
     @ParameterizedTest
+    @CsvSource({"2, 60, 60", "9, 240, 120"})
+    void aThriftyLogMakesFewerRequestsAndKeepsItsOwnTarget(int services, int megabytesPerSecond, int maxPutsPerSecond) {
+        LatencyTrial trial = LatencyTrial.run(0, services, megabytesPerSecond, ObjectTuning.DEFAULT, true);
+        double p99 = LatencyTrial.quantile(trial.waitsMs(), 0.99);
+        System.out.printf(
+                ">> %d thrifty services: %.0f PUT/s, p50 %.0f ms, p99 %.0f ms%n",
+                services, trial.putsPerSecond(), LatencyTrial.quantile(trial.waitsMs(), 0.5), p99);
+        assertThat(trial.putsPerSecond()).isLessThan(maxPutsPerSecond);
+        assertThat(p99).isLessThan(600);
+    }
+
+    @ParameterizedTest
     @CsvSource({"2, 60, 125", "9, 240, 460"})
     void meetsTheTargetsWithinTheRequestBudget(int services, int megabytesPerSecond, int maxPutsPerSecond) {
         List<LatencyTrial> trials = LongStream.range(0, Integer.getInteger("trials", 3))

@@ -36,9 +36,14 @@ record LatencyTrial(double worstShardP99Ms, double[] waitsMs, double putsPerSeco
     private static final int BLOCKS = SECONDS * 1000 / GAP_MS;
 
     static LatencyTrial run(long seed, int count, int megabytesPerSecond, ObjectTuning tuning) {
+        return run(seed, count, megabytesPerSecond, tuning, false);
+    }
+
+    static LatencyTrial run(long seed, int count, int megabytesPerSecond, ObjectTuning tuning, boolean thrifty) {
         World world = new World(seed);
         world.wires().skipEncoding();
         FakeRegistry registry = new FakeRegistry(world);
+        registry.setThrifty(thrifty);
         Services services =
                 new Services(world, registry, count, Tunings.withObjectBytes(tuning, tuning.objectBytes() / SCALE));
         Latency put = Speed.S3.put();

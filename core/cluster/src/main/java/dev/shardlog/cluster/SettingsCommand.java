@@ -17,14 +17,16 @@ public sealed interface SettingsCommand extends Command {
             @Nullable Long retentionMillis,
             @Nullable Integer replicas,
             @Nullable Integer partitions,
-            @Nullable Boolean changes)
+            @Nullable Boolean changes,
+            @Nullable Boolean thrifty,
+            @Nullable Boolean compression)
             implements SettingsCommand {
         public Configure(
                 @Nullable Integer format,
                 @Nullable Long retentionMillis,
                 @Nullable Integer replicas,
                 @Nullable Integer partitions) {
-            this(format, retentionMillis, replicas, partitions, null);
+            this(format, retentionMillis, replicas, partitions, null, null, null);
         }
 
         public Configure(@Nullable Integer format, @Nullable Long retentionMillis) {
@@ -42,6 +44,12 @@ public sealed interface SettingsCommand extends Command {
             }
             if (changes != null) {
                 ChangeFeed.set(draft, changes);
+            }
+            if (thrifty != null) {
+                Economy.setThrifty(draft, thrifty);
+            }
+            if (compression != null) {
+                Economy.setCompression(draft, compression);
             }
             if (replicas != null || partitions != null) {
                 arrange(

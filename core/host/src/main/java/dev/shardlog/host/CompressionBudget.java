@@ -7,11 +7,13 @@ final class CompressionBudget {
     static final long BYTES_PER_S = 64_000_000;
     static final long BURST_BYTES = 4 << 20;
 
+    private final Zone zone;
     private final LongSupplier clockNs;
     private double creditBytes = BURST_BYTES;
     private long creditedAtNs;
 
-    CompressionBudget(LongSupplier clockNs) {
+    CompressionBudget(Zone zone, LongSupplier clockNs) {
+        this.zone = zone;
         this.clockNs = clockNs;
         this.creditedAtNs = clockNs.getAsLong();
     }
@@ -20,7 +22,7 @@ final class CompressionBudget {
         long nowNs = clockNs.getAsLong();
         creditBytes = Math.min(BURST_BYTES, creditBytes + (nowNs - creditedAtNs) / 1e9 * BYTES_PER_S);
         creditedAtNs = nowNs;
-        boolean affordable = bytes <= creditBytes;
+        boolean affordable = zone.compresses() && bytes <= creditBytes;
         creditBytes -= affordable ? bytes : 0;
         return affordable;
     }

@@ -38,7 +38,7 @@ public final class SocketNetwork implements Network {
                 credentials.isNode(),
                 loop.worker("resolver"),
                 new Backlog(),
- new CompressionBudget(loop::nowNs));
+ new CompressionBudget(credentials.zone(), loop::nowNs));
     }
 
     /**

@@ -17,6 +17,7 @@ public final class Zone {
     private final long tag;
     private final LongAdder crossedBytes = new LongAdder();
     private final LongAdder plainBytes = new LongAdder();
+    private volatile boolean compressing = true;
 
     /** An empty name is no zone. */
     Zone(String name) {
@@ -35,6 +36,15 @@ public final class Zone {
     /** Whether both ends name a zone, and not the same one. */
     boolean differsFrom(long otherTag) {
         return tag != UNNAMED && otherTag != UNNAMED && tag != otherTag;
+    }
+
+    /** Whether this process compresses what it sends from now on, and lets clients that connect later do so. */
+    public void compress(boolean on) {
+        compressing = on;
+    }
+
+    boolean compresses() {
+        return compressing;
     }
 
     void count(int bytes, int uncompressed) {

@@ -82,6 +82,15 @@ class CompressionTest {
     }
 
     @Test
+    void nothingIsCompressedOnceItIsTurnedOff() {
+        Credentials far = NODE.in("b");
+        far.zone().compress(false);
+        listener.zone().compress(false);
+        assertThat(shareSent(far, new Log(TEXT))).isEqualTo(1);
+        assertThat(shareSent(Credentials.client("token").in("b"), new Log(TEXT))).isEqualTo(1);
+    }
+
+    @Test
     void clientsBeyondTheLimitOfStreamsSendPlainFrames() {
         for (int client = 0; client < ClientConnections.MOST_STREAMS; client++) {
             call(new SocketNetwork(loop, Credentials.client("token").in("b")), new Log(new byte[1])).join();
@@ -143,7 +152,7 @@ class CompressionTest {
     @Test
     void aLoopCompressesNoMoreThanItsBudget() {
         AtomicLong nowNs = new AtomicLong();
-        CompressionBudget budget = new CompressionBudget(nowNs::get);
+        CompressionBudget budget = new CompressionBudget(listener.zone(), nowNs::get);
         long spent = 0;
         for (int milli = 0; milli < 10_000; milli++) {
             nowNs.addAndGet(1_000_000);

@@ -71,6 +71,9 @@ public interface Registry {
     /** How long an ended segment lives even if no reader needs it. A hint for how to store it, and no promise. */
     Duration retention();
 
+    /** Whether the operator prefers fewer requests to shorter waits. */
+    boolean isThrifty();
+
     /** Names some offsets of a segment in an operator's terms: by shard and positions, if they are known. */
     default String describe(SegmentId segment, long from, long to) {
         return (to - from == 1 ? "offset " + from : "offsets " + from + "-" + (to - 1)) + " of segment " + segment;

@@ -56,12 +56,13 @@ final class SettingsTest {
     @Test
     void settingsChangeAllOrNone() {
         assertThat(served.api.settings().join())
-                .isEqualTo(new SettingList(Map.of("format", "2", "retention", "1s"), 2, List.of()));
+                .isEqualTo(new SettingList(Map.of("compression", "true", "format", "2", "object_log", "fast", "retention", "1s"), 2, List.of()));
         assertThat(served.api
-                        .set(Map.of("format", "latest", "retention", "168h"))
+                        .set(Map.of("format", "latest", "retention", "168h", "object_log", "thrifty", "compression", "false"))
                         .join()
                         .settings())
-                .isEqualTo(Map.of("format", "2", "retention", "7d"));
+                .isEqualTo(Map.of("compression", "false", "format", "2", "object_log", "thrifty", "retention", "7d"));
+        set("{'object_log': 'cheap'}").isRefusal(400, "thrifty or fast");
         set("{'retention': 'long'}").isRefusal(400, "a period such as");
         set("{'retention': '999999999d'}").isRefusal(400, "up to 36500d");
         set("{'colour': 'red'}").isRefusal(400, "colour");

@@ -48,6 +48,7 @@ public final class FakeRegistry {
     private Snapshot latest = new Snapshot(0, List.of(), new TreeMap<>(), Map.of());
 
     private Duration retention = Duration.ZERO;
+    private boolean thrifty;
 
     public FakeRegistry(World world) {
         this.world = world;
@@ -56,6 +57,11 @@ public final class FakeRegistry {
     /** Changes what every view says at once. Nothing is trimmed by it. */
     public void setRetention(Duration retention) {
         this.retention = retention;
+    }
+
+    /** Changes what every view says at once. */
+    public void setThrifty(boolean thrifty) {
+        this.thrifty = thrifty;
     }
 
     /** A node's own view. */
@@ -208,6 +214,11 @@ public final class FakeRegistry {
                     .filter(segment -> segment.id().shard() == shard)
                     .filter(segment -> !(segment.fate() instanceof Fate.Dead))
                     .toList();
+        }
+
+        @Override
+        public boolean isThrifty() {
+            return thrifty;
         }
 
         @Override

@@ -2,6 +2,7 @@ package dev.shardlog.node;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.shardlog.cluster.Economy;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.S3Bucket;
@@ -90,6 +91,7 @@ public final class Host {
                     : new MetadataClient(loop, network, sibling);
             if (sibling == null) {
                 String name = node.config().name();
+                metadata.onChange(() -> node.credentials().zone().compress(Economy.compresses(metadata().state())));
                 DebtWitness witness = new DebtWitness(loop, metadata, name);
                 SeenEnds.keep(loop, metadata, node.data().top());
                 metadata.testifyAs(

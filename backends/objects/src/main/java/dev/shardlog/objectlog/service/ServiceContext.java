@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog.service;
 
+import java.time.Duration;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.runtime.Loop;
@@ -25,6 +26,10 @@ public record ServiceContext(
         Worker copier,
         Offload offload) {
     private static final int INLINE_COPY_BYTES = 512 << 10;
+    private static final int THRIFTY_SLOWDOWN = 4;
+
+    /** Keeps a thrifty log's waits far below those at which writers give up on it, however many services share the budget. */
+    private static final long LONGEST_THRIFTY_GAP_NS = Duration.ofMillis(85).toNanos();
 
     public ServiceContext(Loop loop, Bucket bucket, Registry registry, Presence presence, ObjectTuning tuning) {
         this(loop, bucket, registry, presence, tuning, loop.worker("compaction"), new Offload(loop));
@@ -38,6 +43,20 @@ public record ServiceContext(
     /** What dies before it would be packed is not worth storing again. */
     public boolean writesWindows() {
         return registry.retention().compareTo(tuning.packAfter()) > 0;
+    }
+
+    /** The time that this service takes for each put of a small object. */
+    public long flushGapNs() {
+        return stretched(tuning.flushGapNs(liveServices()));
+    }
+
+    /** The same for a large object. */
+    public long budgetGapNs() {
+        return stretched(tuning.budgetGapNs(liveServices()));
+    }
+
+    private long stretched(long gapNs) {
+        return registry.isThrifty() ? Math.max(gapNs, Math.min(THRIFTY_SLOWDOWN * gapNs, LONGEST_THRIFTY_GAP_NS)) : gapNs;
     }
 
     public int liveServices() {

@@ -209,12 +209,12 @@ final class Uploader {
         putFillerIfOutOfReach();
         List<UploadBatch> cargo = hasRoom() ? chooseCargo() : List.of();
         int puts = cargo.isEmpty() ? 1 : upload(cargo);
-        long gapNs = tuning.flushGapNs(context.liveServices());
+        long gapNs = context.flushGapNs();
         long backoffNs = Math.min(MAX_BACKOFF_NS, gapNs * (failuresInARow / 2));
         // A look that finds nothing to send must not make the next lone write wait.
         if (!cargo.isEmpty()) {
             nextFlushNs = loop.nowNs() + Math.max(gapNs * puts, backoffNs);
-            budgetAllowsNs = loop.nowNs() + Math.max(tuning.budgetGapNs(context.liveServices()) * puts, backoffNs);
+            budgetAllowsNs = loop.nowNs() + Math.max(context.budgetGapNs() * puts, backoffNs);
         }
         if (!recheckArmed) {
             recheckArmed = true;

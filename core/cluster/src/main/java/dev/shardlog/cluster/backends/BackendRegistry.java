@@ -1,5 +1,6 @@
 package dev.shardlog.cluster.backends;
 
+import dev.shardlog.cluster.Economy;
 import dev.shardlog.cluster.Role;
 import java.util.Collections;
 import java.util.HashMap;
@@ -119,6 +120,11 @@ public final class BackendRegistry implements Registry {
     @Override
     public Duration retention() {
         return Duration.ofMillis(metadata.state().settings().retentionMillis());
+    }
+
+    @Override
+    public boolean isThrifty() {
+        return Economy.isThrifty(metadata.state());
     }
 
     @Override

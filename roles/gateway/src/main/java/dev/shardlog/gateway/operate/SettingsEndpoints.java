@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.operate;
 
+import dev.shardlog.cluster.Economy;
 import dev.shardlog.client.api.SettingList;
 import dev.shardlog.cluster.ChangeFeed;
 import dev.shardlog.cluster.ClusterState;
@@ -29,6 +30,8 @@ public final class SettingsEndpoints {
     private static final String REPLICAS = "replicas";
     private static final String PARTITIONS = "partitions";
     private static final String CHANGES = "changes";
+    private static final String OBJECT_LOG = "object_log";
+    private static final String COMPRESSION = "compression";
     private static final int MOST_REPLICAS = 1000;
     private static final Duration LONGEST_RETENTION = Duration.ofDays(36_500);
 
@@ -45,7 +48,7 @@ public final class SettingsEndpoints {
     }
 
     public CompletableFuture<Reply> set(ApiCall call) {
-        JsonBody body = JsonBody.parse(call.body(), FORMAT, RETENTION, REPLICAS, PARTITIONS, CHANGES);
+        JsonBody body = JsonBody.parse(call.body(), FORMAT, RETENTION, REPLICAS, PARTITIONS, CHANGES, OBJECT_LOG, COMPRESSION);
         Long retentionMillis =
                 body.has(RETENTION) ? retention(body.text(RETENTION)).toMillis() : null;
         return surveyor.synced()
@@ -56,7 +59,7 @@ public final class SettingsEndpoints {
                                 retentionMillis,
                                 count(body, REPLICAS, MOST_REPLICAS),
                                 count(body, PARTITIONS, state.shards().size()),
-                                flag(body, CHANGES))))
+                                flag(body, CHANGES, "true", "false"), flag(body, OBJECT_LOG, "thrifty", "fast"), flag(body, COMPRESSION, "true", "false"))))
                 .thenApply(SettingsEndpoints::reply);
     }
 
@@ -64,11 +67,11 @@ public final class SettingsEndpoints {
         return body.has(key) ? Settings.parseCount(key, body.text(key), most) : null;
     }
 
-    private static @Nullable Boolean flag(JsonBody body, String key) {
-        if (body.has(key) && !body.text(key).matches("true|false")) {
-            throw Failure.invalid("'" + key + "' must be true or false, not " + body.text(key));
+    private static @Nullable Boolean flag(JsonBody body, String key, String yes, String no) {
+        if (body.has(key) && !List.of(yes, no).contains(body.text(key))) {
+            throw Failure.invalid("'" + key + "' must be " + yes + " or " + no + ", not " + body.text(key));
         }
-        return body.has(key) ? Boolean.valueOf(body.text(key)) : null;
+        return body.has(key) ? body.text(key).equals(yes) : null;
     }
 
     private static int format(String text, ClusterState state) {
@@ -98,6 +101,7 @@ public final class SettingsEndpoints {
 
     private static Reply reply(ClusterState state) {
         Map<String, String> settings = new TreeMap<>(Map.of(
+ COMPRESSION, Boolean.toString(Economy.compresses(state)), OBJECT_LOG, Economy.isThrifty(state) ? "thrifty" : "fast",
                 FORMAT,
                 String.valueOf(state.format()),
                 RETENTION,
