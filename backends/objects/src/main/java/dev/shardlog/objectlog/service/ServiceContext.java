@@ -55,6 +55,11 @@ public record ServiceContext(
         return stretched(tuning.budgetGapNs(liveServices()));
     }
 
+    /** From this size on, an object is large. */
+    public int hurryBytes() {
+        return tuning.hurryBytes() * (registry.isThrifty() ? THRIFTY_SLOWDOWN : 1);
+    }
+
     private long stretched(long gapNs) {
         return registry.isThrifty() ? Math.max(gapNs, Math.min(THRIFTY_SLOWDOWN * gapNs, LONGEST_THRIFTY_GAP_NS)) : gapNs;
     }

@@ -147,7 +147,7 @@ final class Uploader {
     }
 
     private void armFlush() {
-        boolean hurried = filling != null && filling.bytes() >= tuning.hurryBytes() && hasRoom();
+        boolean hurried = filling != null && filling.bytes() >= context.hurryBytes() && hasRoom();
         long dueNs = hurried ? budgetAllowsNs : nextFlushNs;
         if (unconfirmed.isEmpty() || (flushTimer != null && flushAtNs - dueNs <= 0)) {
             return;
