@@ -57,7 +57,7 @@ class ScenarioFileTest {
             keys=null | keys is required
             rate=[[5, 1], [4, 1]] | must not fall
             checks.0.metric=speed | checks[0].metric
-            checks.0.metric=monthly_dollars | there is no metric 'monthly_dollars'
+            checks.0.metric=yearly_dollars | there is no metric 'yearly_dollars'
             catalog.kind=books | catalog: kind must be retail
             queries.mix={"facets": 1} | need the retail catalog
             checks.0.event=never | no timeline event 'never'
