@@ -100,7 +100,9 @@ public final class ObjectBackend implements Backend {
         List<Registry.Server> near = all.stream()
                 .filter(server -> server.zone().equals(zone) && !server.isRetiring())
                 .toList();
-        if (near.isEmpty() || all.stream().allMatch(server -> server.zone().equals(zone)) || !registry.isSelfSufficient(zone)) {
+        if (near.isEmpty()
+                || all.stream().allMatch(server -> server.zone().equals(zone))
+                || !registry.isSelfSufficient(zone)) {
             return all.get(shard % all.size());
         }
         // A zone's writers may own every third shard, which a remainder would give to one service of three.

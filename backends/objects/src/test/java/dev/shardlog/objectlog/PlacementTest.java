@@ -2,19 +2,19 @@ package dev.shardlog.objectlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.testkit.SimNode;
 import dev.shardlog.loglet.Backend;
-import java.util.stream.Collectors;
-import java.util.function.Supplier;
 import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.testkit.Cpu;
 import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.TestAppender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,13 +40,15 @@ class PlacementTest {
     @Test
     void aWriterKeepsToItsZoneAndLeavesItOnlyWhileAServiceThereIsDown() {
         Scene zoned = new Scene(9, ObjectTuning.DEFAULT);
-        IntStream.range(0, 9).forEach(service -> zoned.services.restartIn(Services.name(service), "zone-" + service % 3));
+        IntStream.range(0, 9)
+                .forEach(service -> zoned.services.restartIn(Services.name(service), "zone-" + service % 3));
         SimNode node = zoned.world.start("near");
         Backend near = new ObjectBackend(node, node.network(), zoned.registry.view(node), "zone-1");
         Supplier<Map<String, Long>> everyThirdShard = () -> {
             zoned.pass(100);
             return IntStream.iterate(1, shard -> shard < 256, shard -> shard + 3)
-                    .mapToObj(shard -> near.place(shard).orElseThrow().holders().getFirst().name())
+                    .mapToObj(shard ->
+                            near.place(shard).orElseThrow().holders().getFirst().name())
                     .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
         };
         Map<String, Long> atFirst = everyThirdShard.get();

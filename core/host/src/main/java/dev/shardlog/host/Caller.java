@@ -51,7 +51,7 @@ final class Caller extends Connection {
             ClientConnections clients,
             Map<String, Service<?, ?>> services,
             Backlog backlog,
- CompressionBudget budget,
+            CompressionBudget budget,
             ConnectionLimit.Seat seat) {
         super(loop);
         this.loop = loop;

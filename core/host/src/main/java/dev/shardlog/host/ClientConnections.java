@@ -1,11 +1,11 @@
 package dev.shardlog.host;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** The clients that are connected to one listener, with the token that each came in on. */
 final class ClientConnections {

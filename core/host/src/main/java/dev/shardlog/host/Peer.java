@@ -39,7 +39,14 @@ final class Peer {
     private static final long SWEEP_GAP_NS = Duration.ofMillis(5).toNanos();
 
     /** What all of one network's peers use. */
-    record Dialer(EventLoop loop, Tls tls, Handshake handshake, boolean asNode, Worker resolver, Backlog backlog, CompressionBudget budget) {}
+    record Dialer(
+            EventLoop loop,
+            Tls tls,
+            Handshake handshake,
+            boolean asNode,
+            Worker resolver,
+            Backlog backlog,
+            CompressionBudget budget) {}
 
     private record Call<R>(Type answerType, long deadlineNs, Consumer<R> earlyParts, CompletableFuture<R> result) {}
 

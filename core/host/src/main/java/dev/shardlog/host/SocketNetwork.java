@@ -38,7 +38,7 @@ public final class SocketNetwork implements Network {
                 credentials.isNode(),
                 loop.worker("resolver"),
                 new Backlog(),
- new CompressionBudget(credentials.zone(), loop::nowNs));
+                new CompressionBudget(credentials.zone(), loop::nowNs));
     }
 
     /**
@@ -56,7 +56,13 @@ public final class SocketNetwork implements Network {
                 address,
                 dialer.tls()::acceptBinary,
                 channel -> List.of(new Caller(
-                        loop, dialer.handshake(), clients, services, dialer.backlog(), dialer.budget(), seats.take(channel)))));
+                        loop,
+                        dialer.handshake(),
+                        clients,
+                        services,
+                        dialer.backlog(),
+                        dialer.budget(),
+                        seats.take(channel)))));
         return new Address(address.host(), port);
     }
 

@@ -21,7 +21,9 @@ public final class Zone {
 
     /** An empty name is no zone. */
     Zone(String name) {
-        tag = name.isEmpty() ? UNNAMED : UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits();
+        tag = name.isEmpty()
+                ? UNNAMED
+                : UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits();
         if (tag != UNNAMED) {
             // Unpacking zstd takes many milliseconds, which no loop should wait for.
             Native.load();

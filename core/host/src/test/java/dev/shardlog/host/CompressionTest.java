@@ -48,8 +48,7 @@ class CompressionTest {
         SocketNetwork network = new SocketNetwork(loop, listener);
         network.serve(Log.class, log -> completedFuture(log.bytes()));
         network.serve(Secret.class, secret -> completedFuture(secret.bytes()));
-        return network.listen(
-                new Address("127.0.0.1", 0));
+        return network.listen(new Address("127.0.0.1", 0));
     }
 
     @AfterEach
@@ -75,7 +74,8 @@ class CompressionTest {
     void onlyTheLogIsCompressedAndOnlyBetweenNamedZones() {
         assertThat(shareSent(NODE.in("b"), new Log(TEXT))).isBetween(1.0 / Compression.MOST_RATIO, 0.07);
         assertThat(listener.zone().plainBytes()).isBetween(2L * TEXT.length, 2L * TEXT.length + 200);
-        assertThat(shareSent(Credentials.client("token").in("b"), new Log(TEXT))).isBetween(0.5, 0.55);
+        assertThat(shareSent(Credentials.client("token").in("b"), new Log(TEXT)))
+                .isBetween(0.5, 0.55);
         assertThat(shareSent(NODE.in("b"), new Secret(TEXT))).isEqualTo(1);
         assertThat(shareSent(NODE.in("a"), new Log(TEXT))).isNaN();
         assertThat(shareSent(Credentials.client("token"), new Log(TEXT))).isNaN();
@@ -87,15 +87,18 @@ class CompressionTest {
         far.zone().compress(false);
         listener.zone().compress(false);
         assertThat(shareSent(far, new Log(TEXT))).isEqualTo(1);
-        assertThat(shareSent(Credentials.client("token").in("b"), new Log(TEXT))).isEqualTo(1);
+        assertThat(shareSent(Credentials.client("token").in("b"), new Log(TEXT)))
+                .isEqualTo(1);
     }
 
     @Test
     void clientsBeyondTheLimitOfStreamsSendPlainFrames() {
         for (int client = 0; client < ClientConnections.MOST_STREAMS; client++) {
-            call(new SocketNetwork(loop, Credentials.client("token").in("b")), new Log(new byte[1])).join();
+            call(new SocketNetwork(loop, Credentials.client("token").in("b")), new Log(new byte[1]))
+                    .join();
         }
-        assertThat(shareSent(Credentials.client("token").in("b"), new Log(TEXT))).isEqualTo(1);
+        assertThat(shareSent(Credentials.client("token").in("b"), new Log(TEXT)))
+                .isEqualTo(1);
         assertThat(shareSent(NODE.in("b"), new Log(TEXT))).isLessThan(0.07);
     }
 
@@ -124,7 +127,11 @@ class CompressionTest {
                 for (int size = edge - 40; size < edge + 10; size++) {
                     byte[] noise = bytes(size, 256);
                     byte[] frame = deflate(sender, noise);
-                    assertThat(Arrays.equals((byte[]) receiver.inflate(frame, frame.length).body(byte[].class), noise)).isTrue();
+                    assertThat(Arrays.equals(
+                                    (byte[]) receiver.inflate(frame, frame.length)
+                                            .body(byte[].class),
+                                    noise))
+                            .isTrue();
                 }
             }
             byte[] noise = bytes(20_000, 256);
@@ -141,10 +148,13 @@ class CompressionTest {
         assertThat(inflate(1600, zstd, 100).length()).isEqualTo(1600);
         assertThatThrownBy(() -> inflate(1600, zstd, 99)).hasMessageContaining("claims to hold");
         assertThatThrownBy(() -> inflate(-1, zstd, 100)).hasMessageContaining("claims to hold");
-        assertThatThrownBy(() -> inflate(Compression.MOST_PLAIN_BYTES + 1, zstd, 1 << 20)).hasMessageContaining("claims to hold");
+        assertThatThrownBy(() -> inflate(Compression.MOST_PLAIN_BYTES + 1, zstd, 1 << 20))
+                .hasMessageContaining("claims to hold");
         assertThatThrownBy(() -> inflate(1599, zstd, 200)).hasMessageContaining("does not hold");
         assertThatThrownBy(() -> inflate(1601, zstd, 200)).hasMessageContaining("does not hold");
-        assertThatThrownBy(() -> inflate(1600, bytes(50, 256), 200)).isInstanceOf(Failure.class).hasMessageContaining("malformed");
+        assertThatThrownBy(() -> inflate(1600, bytes(50, 256), 200))
+                .isInstanceOf(Failure.class)
+                .hasMessageContaining("malformed");
         byte[] wideWindow = Zstd.compress(new byte[8 << 20]);
         assertThatThrownBy(() -> inflate(1600, wideWindow, 2000)).hasMessageContaining("too much memory");
     }
@@ -158,7 +168,10 @@ class CompressionTest {
             nowNs.addAndGet(1_000_000);
             spent += budget.spend(500_000) ? 500_000 : 0;
         }
-        assertThat(spent).isBetween(10 * CompressionBudget.BYTES_PER_S, 10 * CompressionBudget.BYTES_PER_S + CompressionBudget.BURST_BYTES);
+        assertThat(spent)
+                .isBetween(
+                        10 * CompressionBudget.BYTES_PER_S,
+                        10 * CompressionBudget.BYTES_PER_S + CompressionBudget.BURST_BYTES);
     }
 
     private byte[] bytes(int size, int values) {

@@ -252,12 +252,13 @@ class SocketNetworkTest {
     @CsvSource({"1, true, 0.3.0", "1, false, 0.3.0", "2, true, 0.4.0", "2, false, 0.4.0"})
     void aNodeOrClientOfAnEarlierProtocolIsRefusedByName(int protocol, boolean isNode, String release)
             throws IOException {
-        try (Socket old = greet(address, new Handshake.Response(protocol, isNode, new byte[16], new byte[32], Zone.UNNAMED))) {
+        try (Socket old =
+                greet(address, new Handshake.Response(protocol, isNode, new byte[16], new byte[32], Zone.UNNAMED))) {
             assertThat(new String(old.getInputStream().readAllBytes(), UTF_8))
                     .contains("DENIED", "shardlog " + release);
         }
-        assertThatThrownBy(
-                        () -> new Handshake(NODE).respond(new Handshake.Challenge(protocol, "cluster", new byte[16], Zone.UNNAMED)))
+        assertThatThrownBy(() -> new Handshake(NODE)
+                        .respond(new Handshake.Challenge(protocol, "cluster", new byte[16], Zone.UNNAMED)))
                 .hasMessageContaining("shardlog " + release);
     }
 

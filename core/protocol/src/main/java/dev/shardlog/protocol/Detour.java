@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param append null to learn only whether that writer answers. It may then be the one that is asked
  */
 @WireName("writer.detour")
-public record Detour(Address to, @Nullable Append append) implements Request<Append.Answers>, Request.CarriesLog, Request.FromClient {
+public record Detour(Address to, @Nullable Append append)
+        implements Request<Append.Answers>, Request.CarriesLog, Request.FromClient {
     /** The same for a page of that writer's aliases. */
     @WireName("writer.detour-aliases")
     public record ForAliases(Address to, Aliases.Lookup lookup) implements Request<Aliases.Page>, Request.FromClient {

@@ -55,11 +55,17 @@ final class SettingsTest {
 
     @Test
     void theSettingsOfTheBillAreStoredAndTakenBack() {
-        assertThat(served.api.set(Map.of("object_log", "thrifty", "compression", "false")).join().settings())
+        assertThat(served.api
+                        .set(Map.of("object_log", "thrifty", "compression", "false"))
+                        .join()
+                        .settings())
                 .containsEntry("object_log", "thrifty")
                 .containsEntry("compression", "false");
         set("{'object_log': 'cheap'}").isRefusal(400, "thrifty or fast");
-        assertThat(served.api.set(Map.of("object_log", "fast", "compression", "true")).join().settings())
+        assertThat(served.api
+                        .set(Map.of("object_log", "fast", "compression", "true"))
+                        .join()
+                        .settings())
                 .containsEntry("object_log", "fast")
                 .containsEntry("compression", "true");
     }
@@ -67,7 +73,10 @@ final class SettingsTest {
     @Test
     void settingsChangeAllOrNone() {
         assertThat(served.api.settings().join())
-                .isEqualTo(new SettingList(Map.of("compression", "true", "format", "2", "object_log", "fast", "retention", "1s"), 2, List.of()));
+                .isEqualTo(new SettingList(
+                        Map.of("compression", "true", "format", "2", "object_log", "fast", "retention", "1s"),
+                        2,
+                        List.of()));
         assertThat(served.api
                         .set(Map.of("format", "latest", "retention", "168h"))
                         .join()

@@ -149,7 +149,9 @@ public final class Site implements AutoCloseable {
                     .filter(url -> url.resolve("/").toString().equals(node.http() + "/"))
                     .forEach(own::add);
         }
-        return zones.entrySet().stream().map(own -> new LoadClients.Zone(own.getKey(), own.getValue().isEmpty() ? urls : own.getValue())).toList();
+        return zones.entrySet().stream()
+                .map(own -> new LoadClients.Zone(own.getKey(), own.getValue().isEmpty() ? urls : own.getValue()))
+                .toList();
     }
 
     /** The processes, if this run started them. No others are ever signalled. */

@@ -2,10 +2,10 @@ package dev.shardlog.node;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.shardlog.cluster.Economy;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.S3Bucket;
+import dev.shardlog.cluster.Economy;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.client.DebtWitness;
@@ -91,7 +91,9 @@ public final class Host {
                     : new MetadataClient(loop, network, sibling);
             if (sibling == null) {
                 String name = node.config().name();
-                metadata.onChange(() -> node.credentials().zone().compress(Economy.compresses(metadata().state())));
+                metadata.onChange(() -> node.credentials()
+                        .zone()
+                        .compress(Economy.compresses(metadata().state())));
                 DebtWitness witness = new DebtWitness(loop, metadata, name);
                 SeenEnds.keep(loop, metadata, node.data().top());
                 metadata.testifyAs(

@@ -1,12 +1,12 @@
 package dev.shardlog.objectlog.service;
 
-import java.time.Duration;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.runtime.Worker;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -61,7 +61,9 @@ public record ServiceContext(
     }
 
     private long stretched(long gapNs) {
-        return registry.isThrifty() ? Math.max(gapNs, Math.min(THRIFTY_SLOWDOWN * gapNs, LONGEST_THRIFTY_GAP_NS)) : gapNs;
+        return registry.isThrifty()
+                ? Math.max(gapNs, Math.min(THRIFTY_SLOWDOWN * gapNs, LONGEST_THRIFTY_GAP_NS))
+                : gapNs;
     }
 
     public int liveServices() {

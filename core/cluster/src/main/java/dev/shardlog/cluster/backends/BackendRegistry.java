@@ -1,16 +1,14 @@
 package dev.shardlog.cluster.backends;
 
-import dev.shardlog.cluster.Economy;
-import dev.shardlog.cluster.Role;
-import java.util.Collections;
-import java.util.HashMap;
 import dev.shardlog.cluster.AddedBrokers;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Economy;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Stored;
@@ -27,6 +25,8 @@ import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +92,10 @@ public final class BackendRegistry implements Registry {
     public boolean isSelfSufficient(String zone) {
         List<Server> all = servers();
         return selfSufficient.computeIfAbsent(zone, absent -> {
-            List<String> serving = all.stream().filter(server -> !server.isRetiring()).map(Server::zone).toList();
+            List<String> serving = all.stream()
+                    .filter(server -> !server.isRetiring())
+                    .map(Server::zone)
+                    .toList();
             List<String> writing = listed.values().stream()
                     .filter(member -> member.role() == Role.WRITER)
                     .map(Member::zone)

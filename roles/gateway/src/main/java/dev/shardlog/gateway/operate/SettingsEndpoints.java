@@ -1,9 +1,9 @@
 package dev.shardlog.gateway.operate;
 
-import dev.shardlog.cluster.Economy;
 import dev.shardlog.client.api.SettingList;
 import dev.shardlog.cluster.ChangeFeed;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Economy;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.SettingsCommand;
@@ -48,7 +48,8 @@ public final class SettingsEndpoints {
     }
 
     public CompletableFuture<Reply> set(ApiCall call) {
-        JsonBody body = JsonBody.parse(call.body(), FORMAT, RETENTION, REPLICAS, PARTITIONS, CHANGES, OBJECT_LOG, COMPRESSION);
+        JsonBody body =
+                JsonBody.parse(call.body(), FORMAT, RETENTION, REPLICAS, PARTITIONS, CHANGES, OBJECT_LOG, COMPRESSION);
         Long retentionMillis =
                 body.has(RETENTION) ? retention(body.text(RETENTION)).toMillis() : null;
         return surveyor.synced()
@@ -59,7 +60,9 @@ public final class SettingsEndpoints {
                                 retentionMillis,
                                 count(body, REPLICAS, MOST_REPLICAS),
                                 count(body, PARTITIONS, state.shards().size()),
-                                flag(body, CHANGES, "true", "false"), flag(body, OBJECT_LOG, "thrifty", "fast"), flag(body, COMPRESSION, "true", "false"))))
+                                flag(body, CHANGES, "true", "false"),
+                                flag(body, OBJECT_LOG, "thrifty", "fast"),
+                                flag(body, COMPRESSION, "true", "false"))))
                 .thenApply(SettingsEndpoints::reply);
     }
 
@@ -101,7 +104,10 @@ public final class SettingsEndpoints {
 
     private static Reply reply(ClusterState state) {
         Map<String, String> settings = new TreeMap<>(Map.of(
- COMPRESSION, Boolean.toString(Economy.compresses(state)), OBJECT_LOG, Economy.isThrifty(state) ? "thrifty" : "fast",
+                COMPRESSION,
+                Boolean.toString(Economy.compresses(state)),
+                OBJECT_LOG,
+                Economy.isThrifty(state) ? "thrifty" : "fast",
                 FORMAT,
                 String.valueOf(state.format()),
                 RETENTION,

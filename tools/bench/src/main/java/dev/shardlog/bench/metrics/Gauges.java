@@ -1,14 +1,14 @@
 package dev.shardlog.bench.metrics;
 
-import java.time.Duration;
-import dev.shardlog.client.api.Bill;
 import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.LoadClients;
 import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.nodes.ThreadTime;
+import dev.shardlog.client.api.Bill;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.runtime.Condition;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

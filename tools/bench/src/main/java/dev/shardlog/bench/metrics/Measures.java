@@ -1,8 +1,6 @@
 package dev.shardlog.bench.metrics;
 
-import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.bench.Site;
-import dev.shardlog.client.api.Bill;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.load.Queries;
@@ -15,6 +13,8 @@ import dev.shardlog.bench.scenario.Metric;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.timeline.Hit;
 import dev.shardlog.bench.timeline.Switches;
+import dev.shardlog.client.api.Bill;
+import dev.shardlog.node.config.ClusterOptions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -146,7 +146,9 @@ public record NodeConfig(
 
     /** What this node proves and asks for. {@code file} is where the configuration was read. */
     public Credentials credentials(Secrets known, Path file) throws IOException {
-        return Credentials.node(cluster, known.secret(), known.token()).in(zone).over(tls == null ? Tls.OFF : tls.load(file));
+        return Credentials.node(cluster, known.secret(), known.token())
+                .in(zone)
+                .over(tls == null ? Tls.OFF : tls.load(file));
     }
 
     /**
