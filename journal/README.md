@@ -41,6 +41,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 |---|---|
 | [The fence](object-fence.md) | It is stored in both the metadata and the bucket, and an uploader checks either |
 | [Second copies](object-hedging.md) | Every object is put twice at once, and batches ride in the next object too while bandwidth allows |
+| [The bill](bill.md) | Services in their writer's zone, and settings for zstd streams between zones and for fewer PUTs |
 | [Windows](object-windows.md) | Each few seconds are stored again by shard, for readers and compaction |
 | [The bundled store](object-store-replication.md) | A versioned register for each key, with no leader |
 | [Damage in the bundled store](store-damage.md) | An inventory lists every object, so a missing file is no delete |

@@ -54,7 +54,7 @@ public final class ShardlogClient implements AutoCloseable {
         return connect(urls, token, trust, "");
     }
 
-    /** For a program in this zone, as the nodes' configurations name it. Its writes to other zones are compressed. An empty name is no zone. */
+    /** For a program in this zone, as the nodes' configurations name it. Its writes to other zones are compressed, if the cluster's setting says so. An empty name is no zone. */
     public static ShardlogClient connect(List<URI> urls, String token, Trust trust, String zone) {
         HttpApi http = new HttpApi(urls, token, trust);
         Tls tls = "https".equals(urls.getFirst().getScheme()) ? Tls.client(trust) : Tls.OFF;

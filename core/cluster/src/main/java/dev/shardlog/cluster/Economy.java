@@ -3,7 +3,7 @@ package dev.shardlog.cluster;
 /** The settings that trade the bill against waits or CPU. A value is stored only while it differs from the default. */
 public final class Economy {
     private static final String THRIFTY = "thrifty";
-    private static final String UNCOMPRESSED = "uncompressed";
+    private static final String COMPRESSION = "compression";
 
     private Economy() {}
 
@@ -15,9 +15,12 @@ public final class Economy {
         return state.values().containsKey(THRIFTY);
     }
 
-    /** The setting {@code compression}, of the log between zones. */
+    /**
+     * The setting {@code compression}. It saves about three fifths of the bytes between zones. It is off because it runs on the
+     * writers' loops, and its effect on a full-size peak is not measured. Turn it on where those bytes are billed. See journal/bill.md.
+     */
     public static boolean compresses(ClusterState state) {
-        return !state.values().containsKey(UNCOMPRESSED);
+        return state.values().containsKey(COMPRESSION);
     }
 
     static void setThrifty(Draft draft, boolean on) {
@@ -25,7 +28,7 @@ public final class Economy {
     }
 
     static void setCompression(Draft draft, boolean on) {
-        set(draft, UNCOMPRESSED, !on, "set the compression to " + on);
+        set(draft, COMPRESSION, on, "set the compression to " + on);
     }
 
     private static void set(Draft draft, String key, boolean present, String note) {

@@ -56,32 +56,32 @@ final class SettingsTest {
     @Test
     void theSettingsOfTheBillAreStoredAndTakenBack() {
         assertThat(served.api
-                        .set(Map.of("object_log", "thrifty", "compression", "false"))
+                        .set(Map.of("object_log", "thrifty", "compression", "true"))
                         .join()
                         .settings())
                 .containsEntry("object_log", "thrifty")
-                .containsEntry("compression", "false");
+                .containsEntry("compression", "true");
         set("{'object_log': 'cheap'}").isRefusal(400, "thrifty or fast");
         assertThat(served.api
-                        .set(Map.of("object_log", "fast", "compression", "true"))
+                        .set(Map.of("object_log", "fast", "compression", "false"))
                         .join()
                         .settings())
                 .containsEntry("object_log", "fast")
-                .containsEntry("compression", "true");
+                .containsEntry("compression", "false");
     }
 
     @Test
     void settingsChangeAllOrNone() {
         assertThat(served.api.settings().join())
                 .isEqualTo(new SettingList(
-                        Map.of("compression", "true", "format", "2", "object_log", "fast", "retention", "1s"),
+                        Map.of("compression", "false", "format", "2", "object_log", "fast", "retention", "1s"),
                         2,
                         List.of()));
         assertThat(served.api
                         .set(Map.of("format", "latest", "retention", "168h"))
                         .join()
                         .settings())
-                .isEqualTo(Map.of("compression", "true", "format", "2", "object_log", "fast", "retention", "7d"));
+                .isEqualTo(Map.of("compression", "false", "format", "2", "object_log", "fast", "retention", "7d"));
         set("{'retention': 'long'}").isRefusal(400, "a period such as");
         set("{'retention': '999999999d'}").isRefusal(400, "up to 36500d");
         set("{'colour': 'red'}").isRefusal(400, "colour");

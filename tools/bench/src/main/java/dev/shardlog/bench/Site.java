@@ -109,6 +109,9 @@ public final class Site implements AutoCloseable {
                 });
         try {
             nodes.up();
+            if (!scenario.settings().isEmpty()) {
+                Calls.insist(() -> site.api.set(scenario.settings()));
+            }
             return site;
         } catch (IOException | InterruptedException | RuntimeException failed) {
             site.close();

@@ -36,6 +36,8 @@ public final class Node implements AutoCloseable {
         this.onFatal = onFatal;
         this.secrets = Secrets.read(file.resolveSibling(config.secrets()));
         this.credentials = config.credentials(secrets, file);
+        // Until the cluster's settings are known.
+        credentials.zone().compress(false);
         this.bucket = config.bucket().with(secrets.bucket(), file);
         this.data = DataFolder.claim(file.resolveSibling(config.data()), config);
         this.decorator = config.allowFaults() ? new FaultInjector(data.state()) : Decorator.NONE;

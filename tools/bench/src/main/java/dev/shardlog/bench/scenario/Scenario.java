@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A scenario file. Times are seconds after the preload, sizes are bytes, and rates are per second.
  *
  * @param cluster options of {@code up}, with {@code _} for {@code -}
+ * @param settings those of {@code set}, for a cluster that the run starts
  * @param catalog null for products of random filler
  * @param sizes by operation
  */
@@ -22,6 +23,7 @@ public record Scenario(
         long seed,
         double durationS,
         Map<String, Object> cluster,
+        Map<String, String> settings,
         @Nullable ObjectStore objectStore,
         Curve rate,
         Keys keys,
@@ -36,6 +38,7 @@ public record Scenario(
     public Scenario {
         name = Objects.requireNonNullElse(name, "scenario");
         cluster = Objects.requireNonNullElse(cluster, Map.of());
+        settings = Objects.requireNonNullElse(settings, Map.of());
         consumers = Objects.requireNonNullElse(consumers, List.of());
         timeline = Objects.requireNonNullElse(timeline, List.of());
         checks = Objects.requireNonNullElse(checks, List.of());
@@ -76,6 +79,7 @@ public record Scenario(
                 seed,
                 durationS,
                 cluster,
+                settings,
                 objectStore,
                 rate.times(factor),
                 keys,
