@@ -1,0 +1,32 @@
+# The bill
+
+**Problem.** A model said that each byte crosses a zone 5.5 times on brokers and 3.9 times on objects, so that moving the log saved only 23%.
+
+## Measuring
+
+The end that accepts a connection counts its frames in both directions, if the handshake named two different zones. HTTP, the bucket and the headers of TCP and TLS are left out.
+`bill.json` writes 10,000 retail products and changes a second, with three of each role in three zones. Each row is **one run** on 8 cores of a busy machine, so the counts are sound and the waits are not.
+
+| | Crossings on brokers | On objects | PUT/s | Cores: writers' loops; all | Worst shard at the switch |
+|---|---|---|---|---|---|
+| Before | 5.51 | 3.94 | 175 | 0.49; 5.96 | 486 ms |
+| Services in the zone, and compressed | 2.45 | 1.43 | 175 | 0.60; 5.84 | 382 ms |
+| The same, thrifty | 2.41 | 1.43 | 50 | 0.60; 5.38 | 442 ms |
+
+The model's 5.47 and 3.91 were right. On saturated cores the first row was 6.02 and 3.84, with 1.27 attempts a write. One compressed run at a load average of 140 on 16 cores
+stopped acknowledging for seconds, and was ended; no uncompressed run was made at that load.
+
+## Choices
+
+- **Services in the writer's zone** is always on. A zone whose services would carry over half again an even share deals to all zones, as does a zone whose service fails. Shards are dealt by the golden
+  ratio, since a zone's writers may own every third shard.
+- **Compression** is a zstd-1 stream with a window of 256 KiB on each connection, for the requests marked `CarriesLog`. Marking what may be compressed, and not what may not, keeps new secrets out.
+  Padding holds the ratio under 16, and a frame holds at most 1 MiB, so inflating is bounded by what a peer sends. Clients get 128 streams a node, granted in the handshake: counting a stream
+  as a connection's memory would have closed busy clients on small heaps. It is **off by default**: it adds a fifth to the writers' loops, and nobody has timed a full-size peak with it.
+- **Thrifty** stretches the gaps between PUTs four times, to at most 85 ms. In the simulator nine services go from 441 PUT/s and a p99 of 198 ms to 113 and 317, and two from 118 and 157 to 30 and 292.
+  The first try saved two services nothing (110 PUT/s), because objects over 1 MiB left early; a thrifty log hurries only at 4 MiB.
+
+## Not done
+
+Indexers still read from the writers, which by the model is 2.3 crossings before compression. `switch --dry-run` does not predict the bill, since no node reports the rate of bytes written.
+The simulator's writers name no zone, so only `PlacementTest` and real processes cover the placement.
