@@ -10,11 +10,13 @@ The end that accepts a connection counts its frames in both directions, if the h
 | | Crossings on brokers | On objects | PUT/s | Cores: writers' loops; all | Worst shard at the switch |
 |---|---|---|---|---|---|
 | Before | 5.51 | 3.94 | 175 | 0.49; 5.96 | 486 ms |
-| Services in the zone, and compressed | 2.45 | 1.43 | 175 | 0.60; 5.84 | 382 ms |
+| Services in the zone | 5.53 | 3.19 | 175 | 0.50; 5.92 | 487 ms |
+| The same, compressed | 2.45 | 1.43 | 175 | 0.60; 5.84 | 382 ms |
 | The same, thrifty | 2.41 | 1.43 | 50 | 0.60; 5.38 | 442 ms |
 
 The model's 5.47 and 3.91 were right. On saturated cores the first row was 6.02 and 3.84, with 1.27 attempts a write. One compressed run at a load average of 140 on 16 cores
 stopped acknowledging for seconds, and was ended; no uncompressed run was made at that load.
+With both settings on and 4,000 writes a second, one zone's only service was cut off for 8 s: the longest wait was 1.1 s, bytes crossed 1.83 times meanwhile, and every promise held.
 
 ## Choices
 
@@ -29,4 +31,4 @@ stopped acknowledging for seconds, and was ended; no uncompressed run was made a
 ## Not done
 
 Indexers still read from the writers, which by the model is 2.3 crossings before compression. `switch --dry-run` does not predict the bill, since no node reports the rate of bytes written.
-The simulator's writers name no zone, so only `PlacementTest` and real processes cover the placement.
+The simulator's writers name no zone, so only `PlacementTest` and real processes cover the placement. Given their zones for one trial, they passed `PartitionsTest`'s cuts of a zone.
