@@ -64,10 +64,14 @@ groups:
         expr: max(shardlog_node_archive_lag_millis) > 300e3
         labels: {severity: page}
         annotations: {summary: "The metadata is not being archived in the bucket. Cleanup waits, and a recovery could lose changes."}
+      - alert: ShardlogLogArchiveFallsBehind
+        expr: max(shardlog_node_log_archive_lag_millis) > 300e3
+        labels: {severity: ticket}
+        annotations: {summary: "The brokers' log has not reached the bucket for 5 minutes."}
       - alert: ShardlogRecoverablePointIsOld
         expr: max(shardlog_node_recoverable_age_millis) > 900e3
         labels: {severity: page}
-        annotations: {summary: "Writes from over 15 minutes ago are only on brokers, since snapshots do not reach the bucket."}
+        annotations: {summary: "Writes on brokers from over 15 minutes ago are in no snapshot in the bucket."}
 BackCleanup
         expr: max by (consumer) (shardlog_consumer_overdue_bytes) > 50e9
         for: 15m

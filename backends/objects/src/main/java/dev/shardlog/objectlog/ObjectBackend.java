@@ -17,6 +17,7 @@ import dev.shardlog.objectlog.service.RecoveryOwners;
 import dev.shardlog.objectlog.service.ServiceMessages;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.SealUploads;
+import dev.shardlog.objectlog.service.ServiceMessages.SurveySpares;
 import dev.shardlog.objectlog.service.ServiceMessages.SurveyUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.Tail;
 import dev.shardlog.objectlog.service.ServiceMessages.UploadInReserve;
@@ -124,21 +125,34 @@ public final class ObjectBackend implements Backend {
                 items.add(new Survey.Item(known.id(), known.placement(), length, null));
             }
         }
-        if (registry.servers().stream()
-                .allMatch(server -> server.leaving() && server.liveness() == Registry.Liveness.LOST)) {
+        if (isRemoved()) {
             return CompletableFuture.completedFuture(new Survey(items, List.of()));
         }
-        // All writers ask the same service, so that one scan serves every shard.
+        return search(new SurveyUploads(shard, belowEpoch)).thenApply(open -> {
+            open.segments().forEach(item -> sealed.putLast(item.id(), loop.nowNs()));
+            items.addAll(open.segments());
+            return new Survey(items, List.of());
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<Survey.Item>> spares(int shard) {
+        return isRemoved()
+                ? CompletableFuture.completedFuture(List.of())
+                : search(new SurveySpares(shard)).thenApply(Survey::segments);
+    }
+
+    private boolean isRemoved() {
+        return registry.servers().stream()
+                .allMatch(server -> server.leaving() && server.liveness() == Registry.Liveness.LOST);
+    }
+
+    /** All writers ask the same service, so that one scan serves every shard. */
+    private CompletableFuture<Survey> search(Request<Survey> request) {
         return those(ServiceLink::works).stream()
                 .findFirst()
-                .map(server -> link(server.holder())
-                        .call(server.address(), new SurveyUploads(shard, belowEpoch), Loglet.SEAL_TIMEOUT))
-                .orElseGet(() -> failedFuture(Failure.retryable("an object-log service to search the bucket")))
-                .thenApply(open -> {
-                    open.segments().forEach(item -> sealed.putLast(item.id(), loop.nowNs()));
-                    items.addAll(open.segments());
-                    return new Survey(items, List.of());
-                });
+                .map(server -> link(server.holder()).call(server.address(), request, Loglet.SEAL_TIMEOUT))
+                .orElseGet(() -> failedFuture(Failure.retryable("an object-log service to search the bucket")));
     }
 
     /** Only the service knows whether the store is full. */

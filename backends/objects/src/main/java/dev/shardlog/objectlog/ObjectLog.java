@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.ReleasedLog;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.catalog.BucketScans;
 import dev.shardlog.objectlog.catalog.BucketSurvey;
@@ -26,10 +27,13 @@ import dev.shardlog.objectlog.service.ServiceMessages.Progress;
 import dev.shardlog.objectlog.service.ServiceMessages.Pulse;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.SealUploads;
+import dev.shardlog.objectlog.service.ServiceMessages.SurveySpares;
 import dev.shardlog.objectlog.service.ServiceMessages.SurveyUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.Tail;
 import dev.shardlog.objectlog.service.ServiceMessages.UploadBlocks;
 import dev.shardlog.objectlog.service.ServiceMessages.UploadInReserve;
+import dev.shardlog.objectlog.spare.SparePacker;
+import dev.shardlog.objectlog.spare.SpareStore;
 import dev.shardlog.objectlog.upload.UploadIntake;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
@@ -44,6 +48,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,7 +78,10 @@ public final class ObjectLog {
     private final Fetcher fetcher;
     private final LostObjects losses;
 
+    private final SpareStore spares;
+
     private UploadIntake intake;
+    private @Nullable SparePacker packer;
 
     /** The bucket must be this backend's alone. */
     public ObjectLog(
@@ -93,6 +101,8 @@ public final class ObjectLog {
                 request -> intakeOf(request.incarnation()).storeInReserve(request));
         network.serve(SealUploads.class, this::seal);
         network.serve(SurveyUploads.class, new BucketSurvey(context, surveys)::of);
+        spares = new SpareStore(context);
+        network.serve(SurveySpares.class, request -> spares.survey(request.shard()));
         SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
         network.serve(ReadUploads.class, read -> watched(reader.read(read)));
         network.serve(ProbeUploader.class, probe -> pulse());
@@ -103,13 +113,25 @@ public final class ObjectLog {
         presence.report(Condition.READY);
         loop.every(TICK, () -> {
             intake().tidy();
+            if (packer != null) {
+                packer.tick();
+            }
             List<String> problems = bucket.isRefused()
                     ? List.of()
                     : Stream.concat(losses.problems().stream(), cleaner.problems().stream())
                             .toList();
-            presence.report(new Condition(
-                    intake().isStalled() ? STALLED : "", Map.of(BACKLOG_FIGURE, cleaner.backlogBytes()), problems));
+            Condition own = new Condition(
+                    intake().isStalled() ? STALLED : "", Map.of(BACKLOG_FIGURE, cleaner.backlogBytes()), problems);
+            presence.report(
+                    packer == null
+                            ? own
+                            : own.with(packer.figures(), bucket.isRefused() ? List.of() : packer.problems()));
         });
+    }
+
+    /** From now on it takes its part in keeping a spare copy of that log, which is at most about a period behind. */
+    public void keepSpareOf(ReleasedLog log, Duration period) {
+        packer = new SparePacker(context, spares, log, period);
     }
 
     /**
@@ -122,8 +144,8 @@ public final class ObjectLog {
                 .toList();
         Stream<String> shared = (open.isEmpty() ? stored : open)
                 .stream()
-                        .map(segment -> Keys.log(
-                                segment.placement().holders().getFirst().incarnation()))
+                        .map(segment -> segment.placement().holders().getFirst().incarnation())
+                        .map(incarnation -> incarnation == Keys.SPARE ? Keys.SPARES : Keys.log(incarnation))
                         .distinct();
         return (stored.isEmpty() || !open.isEmpty() ? shared : Stream.concat(Stream.of(Keys.PACKS), shared)).toList();
     }

@@ -18,6 +18,7 @@
  *       {@code PackFinder}; {@code Fetcher} gets the bytes. {@code LostObjects} tells health what could not be found.
  *   <li><b>Clean.</b> {@code Cleaner} deletes what is dead, {@code Compactor} regroups what lives long into packs of
  *       one shard, and {@code PackSweeper} deletes those.
+ *   <li><b>Spare.</b> {@code SparePacker} copies the brokers' log into packs, for a recovery that has lost them.
  * </ul>
  *
  * <p>One rule makes every race between these safe: an object is deleted only when each run in it is dead, lies beyond

@@ -19,18 +19,23 @@ public sealed interface SettingsCommand extends Command {
             @Nullable Integer partitions,
             @Nullable Boolean changes,
             @Nullable Boolean thrifty,
-            @Nullable Boolean compression)
+            @Nullable Boolean compression,
+            @Nullable Boolean archive)
             implements SettingsCommand {
         public Configure(
                 @Nullable Integer format,
                 @Nullable Long retentionMillis,
                 @Nullable Integer replicas,
                 @Nullable Integer partitions) {
-            this(format, retentionMillis, replicas, partitions, null, null, null);
+            this(format, retentionMillis, replicas, partitions, null, null, null, null);
         }
 
         public Configure(@Nullable Integer format, @Nullable Long retentionMillis) {
             this(format, retentionMillis, null, null);
+        }
+
+        public static Configure archiving(boolean on) {
+            return new Configure(null, null, null, null, null, null, null, on);
         }
 
         @Override
@@ -50,6 +55,9 @@ public sealed interface SettingsCommand extends Command {
             }
             if (compression != null) {
                 Economy.setCompression(draft, compression);
+            }
+            if (archive != null) {
+                LogArchive.set(draft, archive);
             }
             if (replicas != null || partitions != null) {
                 arrange(

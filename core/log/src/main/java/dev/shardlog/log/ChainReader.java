@@ -44,6 +44,11 @@ public final class ChainReader {
         return backends.apply(backend).survey(shard, belowEpoch);
     }
 
+    /** See {@link Backend#spares}. */
+    CompletableFuture<List<Survey.Item>> spares(String backend, int shard) {
+        return backends.apply(backend).spares(shard);
+    }
+
     /** The block that covers an offset of an ended segment. */
     CompletableFuture<Batch> blockAt(Segment segment, long offset) {
         return blocks(segment, offset, segment.length(), 1).thenApply(List::getFirst);

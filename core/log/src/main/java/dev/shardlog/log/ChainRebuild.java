@@ -6,6 +6,7 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import java.util.ArrayList;
@@ -14,10 +15,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * new ones.
  *
  * <p>Positions that are found nowhere become a {@link Gap} if an operator has accepted a loss. Otherwise the shard waits for
- * them, unless cleanup may have taken them.
+ * them, unless cleanup may have taken them. Only after such a loss do spare copies count, each where it is longer than what is left.
  */
 final class ChainRebuild {
     private static final String ACCEPT = "run 'recover --accept-loss' to go on without";
@@ -65,6 +68,7 @@ final class ChainRebuild {
                         .map(backend -> reader.survey(backend, scope.shard(), mark.firstNewEpoch())
                                 .thenAccept(survey -> add(backend, survey)))
                         .toList())
+                .thenCompose(surveyed -> mark.acceptsLoss() ? addSpares() : Done.now())
                 .thenCompose(surveyed -> {
                     requireBrokers();
                     List<Segment> unknown = stored.values().stream()
@@ -78,10 +82,36 @@ final class ChainRebuild {
 
     private void add(String backend, Survey survey) {
         brokersWithoutDisk.addAll(survey.emptied());
+        // A broker may still hold the start of a segment that an earlier rebuild has moved to its spare copy.
+        Set<SegmentId> elsewhere = chain.segments().stream()
+                .filter(segment -> !segment.backend().equals(backend))
+                .map(Segment::storedAs)
+                .collect(Collectors.toSet());
         for (Survey.Item item : survey.segments()) {
-            stored.put(item.id(), endedNow(Segment.open(item.id(), backend, item.placement(), 0), item.length()));
-            Optional.ofNullable(item.doubt()).ifPresent(doubt -> doubts.put(item.id(), doubt));
+            if (!elsewhere.contains(item.id())) {
+                store(backend, item);
+                Optional.ofNullable(item.doubt()).ifPresent(doubt -> doubts.put(item.id(), doubt));
+            }
         }
+    }
+
+    private CompletableFuture<Done> addSpares() {
+        return Futures.all(scope.backends().stream()
+                        .map(backend -> reader.spares(backend, scope.shard())
+                                .thenAccept(spares -> spares.forEach(spare -> addSpare(backend, spare))))
+                        .toList())
+                .thenApply(listed -> Done.DONE);
+    }
+
+    private void addSpare(String backend, Survey.Item spare) {
+        Segment left = stored.get(spare.id());
+        if (spare.id().epoch() < mark.firstNewEpoch() && spare.length() > (left == null ? 0 : left.length())) {
+            store(backend, spare);
+        }
+    }
+
+    private void store(String backend, Survey.Item item) {
+        stored.put(item.id(), endedNow(Segment.open(item.id(), backend, item.placement(), 0), item.length()));
     }
 
     private Segment endedNow(Segment segment, long length) {
@@ -131,7 +161,7 @@ final class ChainRebuild {
     private Segment asStoredNow(Segment known) {
         Segment.End end = known.end();
         Segment own = stored.get(known.storedAs());
-        Segment best = own == null ? known : known.on(own.placement());
+        Segment best = own == null ? known : known.movedTo(Destination.of(own));
         long length = own == null ? 0 : own.length();
         long wanted = end == null ? Long.MAX_VALUE : end.length();
         for (FoundSegment copy : copies) {

@@ -141,6 +141,10 @@ public record Segment(
         return new Segment(id, copy, backend, holders, start, extraBlocks, checkpointed, end);
     }
 
+    Segment movedTo(Destination at) {
+        return new Segment(id, copy, at.backend(), at.placement(), start, extraBlocks, checkpointed, end);
+    }
+
     Segment replacedBy(SegmentId copyId, Destination at) {
         return new Segment(id, copyId, at.backend(), at.placement(), start, extraBlocks, checkpointed, end);
     }

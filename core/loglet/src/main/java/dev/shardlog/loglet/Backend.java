@@ -35,6 +35,14 @@ public interface Backend {
         return CompletableFuture.failedFuture(Failure.retryable("this backend cannot list its segments"));
     }
 
+    /**
+     * Lists the segments of a shard of which this backend has a spare copy, made from a {@link ReleasedLog}. Each is a prefix of
+     * released blocks, and can be read here with the placement that is given. It may list less than there is, and dead ones too.
+     */
+    default CompletableFuture<List<Survey.Item>> spares(int shard) {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
     /** Where {@link #storeInReserve} is worth a try, since appends may be failing only for lack of space. */
     default Optional<Placement> placeIfFull(int shard) {
         return Optional.empty();

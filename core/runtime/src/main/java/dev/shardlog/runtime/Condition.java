@@ -77,7 +77,10 @@ public record Condition(
     /** For how long a user of the cluster's bucket has known of a change to the metadata that is not archived there. */
     public static final String ARCHIVE_LAG_MILLIS = "archive_lag_millis";
 
-    /** The age of the oldest write of an indexer's partitions that no bucket has, in the log or in a snapshot. */
+    /** How far an object-log service's copy of the brokers' log is behind, at most. Absent under {@code archive=off}. */
+    public static final String LOG_ARCHIVE_LAG_MILLIS = "log_archive_lag_millis";
+
+    /** The age of the oldest write of an indexer's partitions that no bucket has, in a segment on objects or in a snapshot. */
     public static final String RECOVERABLE_AGE_MILLIS = "recoverable_age_millis";
 
     /** Starts each problem that lies in the node's bucket, which a switch to that bucket must heed. */

@@ -36,6 +36,8 @@ class AlertsTest {
                                 0L,
                                 "recoverable_age_millis",
                                 0L,
+                                "log_archive_lag_millis",
+                                0L,
                                 "archive_lag_millis",
                                 0L,
                                 "compaction_backlog_bytes",

@@ -74,24 +74,46 @@ final class SettingsTest {
     void settingsChangeAllOrNone() {
         assertThat(served.api.settings().join())
                 .isEqualTo(new SettingList(
-                        Map.of("compression", "false", "format", "2", "object_log", "fast", "retention", "1s"),
+                        Map.of(
+                                "archive",
+                                "off",
+                                "compression",
+                                "false",
+                                "format",
+                                "2",
+                                "object_log",
+                                "fast",
+                                "retention",
+                                "1s"),
                         2,
                         List.of()));
         assertThat(served.api
                         .set(Map.of("format", "latest", "retention", "168h"))
                         .join()
                         .settings())
-                .isEqualTo(Map.of("compression", "false", "format", "2", "object_log", "fast", "retention", "7d"));
+                .isEqualTo(Map.of(
+                        "archive",
+                        "off",
+                        "compression",
+                        "false",
+                        "format",
+                        "2",
+                        "object_log",
+                        "fast",
+                        "retention",
+                        "7d"));
         set("{'retention': 'long'}").isRefusal(400, "a period such as");
         set("{'retention': '999999999d'}").isRefusal(400, "up to 36500d");
         set("{'colour': 'red'}").isRefusal(400, "colour");
         set("{'format': 'newest'}").isRefusal(400, "'latest' or a number");
+        set("{'archive': 'false'}").isRefusal(400, "must be on or off");
         set("{'retention': '5s', 'format': '0'}").isRefusal(409, "cannot be lowered");
         assertThat(served.<Long>look(cluster -> cluster.state.settings().retentionMillis()))
                 .isEqualTo(Duration.ofDays(7).toMillis());
         assertThat(served.<String>look(
                         cluster -> cluster.state.history().getLast().what()))
                 .isEqualTo("set the retention to 7d");
+        assertThat(served.api.set(Map.of("archive", "on")).join().settings()).containsEntry("archive", "on");
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.shardlog.log.Chain;
 import dev.shardlog.log.Gap;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.format.Keys;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -66,8 +67,7 @@ public final class ChainWatch implements Consumer<ClusterState> {
                     new Linked(timeline, segment.id()), segment, (known, seen) -> known.end() == null ? seen : known);
             History.check(
                     first.start() == segment.start()
-                            && backends.computeIfAbsent(segment.storedAs(), id -> segment.backend())
-                                    .equals(segment.backend())
+                            && keepsBackend(backends, segment, timeline > 0)
                             && (segment.end() == null || segment.end().equals(first.end())),
                     "a segment has one end and one backend",
                     shard,
@@ -83,6 +83,14 @@ public final class ChainWatch implements Consumer<ClusterState> {
                     segment.start());
         }
         History.check(chain.segments().isEmpty() || next == -1, "the last segment is open", shard, next);
+    }
+
+    /** Only a recovery may change it, and only from brokers to the spare packs. */
+    static boolean keepsBackend(Map<SegmentId, String> backends, Segment segment, boolean isRecovered) {
+        boolean isSpare = segment.backend().equals(SimCluster.OBJECTS)
+                && segment.placement().holders().getFirst().incarnation() == Keys.SPARE;
+        String written = isSpare && isRecovered ? SimCluster.BROKERS : segment.backend();
+        return backends.computeIfAbsent(segment.storedAs(), id -> written).equals(written);
     }
 
     /** How many segments have been linked. */

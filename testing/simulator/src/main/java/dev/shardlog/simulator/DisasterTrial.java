@@ -3,6 +3,7 @@ package dev.shardlog.simulator;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.TimelineJump;
 import java.time.Duration;
@@ -36,7 +37,11 @@ final class DisasterTrial {
         return disasters.story();
     }
 
-    void run() {
+    /** @param archivesLog whether the brokers' log is copied to the bucket */
+    void run(boolean archivesLog) {
+        if (archivesLog) {
+            cluster.world().await(clients.commit(SettingsCommand.Configure.archiving(true)));
+        }
         SimConsumer live = clients.consumer("live", true).follow().commit();
         SimConsumer last = clients.consumer("last", true);
         if (random.nextBoolean()) {

@@ -54,7 +54,7 @@ final class Disasters {
         this.clients = clients;
         this.stage = new FaultContext(cluster, clients);
         this.orders = new Orders(stage);
-        this.gaps = new GapWatch(clients.history());
+        this.gaps = new GapWatch(clients.history(), cluster.bucket());
         cluster.watch(gaps);
         faults.addAll(orders.all());
         faults.addAll(new ProcessFaults(stage).all());

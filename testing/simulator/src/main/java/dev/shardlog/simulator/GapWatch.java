@@ -6,27 +6,43 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Gap;
 import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.testkit.SimBucket;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the {@link History} of gaps, and checks that each was accepted, and takes nothing that was on objects. A rebuild may also leave
- * one among the remains of a cleanup, so a gap below an earlier head takes nothing.
+ * Tells the {@link History} of gaps, and checks that each was accepted, and takes nothing that was on objects or in spare packs.
+ * A rebuild may also leave one among the remains of a cleanup, so a gap below an earlier head takes nothing.
  */
 final class GapWatch implements Consumer<ClusterState> {
     private final History history;
     private final Map<Integer, Long> highestHeads = new HashMap<>();
+    private final SimBucket bucket;
     private @Nullable ClusterState beforeLoss;
 
-    GapWatch(History history) {
+    /** How many offsets of each segment the spare packs had then. A recovery knows only those that are listed. */
+    private final Map<SegmentId, Long> spared = new HashMap<>();
+
+    GapWatch(History history, SimBucket bucket) {
+        this.bucket = bucket;
         this.history = history;
     }
 
     /** An operator accepts the loss of what this state has on brokers, and of all that came after it. */
     void allow(ClusterState last) {
         beforeLoss = last;
+        spared.clear();
+        bucket.keys(Keys.SPARES).stream()
+                .filter(bucket::isListed)
+                .map(key -> Keys.parsePack(key).orElseThrow())
+                .sorted(Comparator.comparingLong(Keys.Pack::offset))
+                .filter(pack -> pack.offset() <= spared.getOrDefault(pack.first(), 0L))
+                .forEachOrdered(pack -> spared.merge(pack.first(), pack.next(), Math::max));
     }
 
     @Override
@@ -47,6 +63,12 @@ final class GapWatch implements Consumer<ClusterState> {
     }
 
     private void check(Segment segment, Gap gap) {
+        long packed = segment.positionAfter(spared.getOrDefault(segment.storedAs(), 0L));
+        History.check(
+                Math.max(segment.start(), gap.from()) >= Math.min(packed, gap.to()),
+                "no write in a spare pack is lost, as of " + segment,
+                segment.id().shard(),
+                gap.from());
         long end = segment.endPosition().orElseGet(() -> history.readUntil(segment));
         History.check(
                 !segment.backend().equals(SimCluster.OBJECTS)

@@ -95,8 +95,11 @@ public final class History {
                 // backend.
                 Segment segment = page.segment();
                 String label = segment.id().toString();
-                String backend = backends.computeIfAbsent(segment.storedAs(), id -> segment.backend());
-                check(backend.equals(segment.backend()), "one backend holds it", shard, record.position());
+                check(
+                        ChainWatch.keepsBackend(backends, segment, recoveries > 0),
+                        "one backend holds it",
+                        shard,
+                        record.position());
                 check(
                         slot.label == null || slot.recoveriesAtLabel < recoveries || slot.label.equals(label),
                         "one segment holds it",

@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.backends.BackendRegistry;
+import dev.shardlog.cluster.backends.BrokersLog;
 import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.coordinator.Coordinator;
@@ -44,6 +45,8 @@ import java.util.function.Function;
 /** Builds each role on a simulated process, as a real node does on its host. */
 final class SimRoles {
     static final String TOKEN = "simulated";
+
+    static final Duration SPARE_PERIOD = Duration.ofSeconds(1);
 
     static final MetadataTuning METADATA = new MetadataTuning(32, 16, 16 << 10);
     private static final ObjectTuning OBJECT_LOG = new ObjectTuning(
@@ -135,8 +138,11 @@ final class SimRoles {
                 checked.presence(),
                 ObjectLog.DATA_PREFIX,
                 backend.equals(SimCluster.OBJECTS) ? ARCHIVE : null);
-        var _ = new ObjectLog(
+        ObjectLog service = new ObjectLog(
                 node, network, recoverable, new BackendRegistry(metadata, backend), recoverable.presence(), OBJECT_LOG);
+        if (backend.equals(SimCluster.OBJECTS)) {
+            service.keepSpareOf(new BrokersLog(metadata, presence, backends), SPARE_PERIOD);
+        }
     }
 
     /** Each run draws the size of its buffers, so that two replicas never cut the log into the same pages. */

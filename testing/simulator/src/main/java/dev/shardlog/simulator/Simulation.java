@@ -95,7 +95,7 @@ public final class Simulation {
             if (seed >= FIRST_WITH_DISASTERS) {
                 DisasterTrial trial = new DisasterTrial(cluster, clients, Disasters.Kind.of(seed));
                 story = trial.story();
-                trial.run();
+                trial.run(seed % 2 == 0);
                 return new Summary(
                         world.trace(), clients.history().ackedWrites(), chains.segments(), story.size(), false);
             }

@@ -33,7 +33,19 @@ class RecoverablePointTest {
     }
 
     @Test
+    void writesInTheArchiveOfTheLogNeedNoSnapshot() {
+        scene.ask("PUT /_log/settings", "{\"archive\":\"on\"}");
+        scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
+        scene.feedFor("shop", 2);
+        assertThat(ageAfter(Duration.ofSeconds(10))).isLessThan(2000);
+
+        scene.ask("PUT /_log/settings", "{\"archive\":\"off\"}");
+        assertThat(ageAfter(Duration.ofSeconds(2))).isGreaterThan(12_000);
+    }
+
+    @Test
     void writesOnObjectsNeedNoSnapshot() {
+        scene.ask("PUT /_log/settings", "{\"archive\":\"on\"}");
         scene.switchTo(SimCluster.OBJECTS);
         scene.world.runFor(Duration.ofSeconds(3));
         scene.feedFor("shop", 2);

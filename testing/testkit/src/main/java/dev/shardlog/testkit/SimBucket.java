@@ -250,7 +250,7 @@ public final class SimBucket {
         return world.nowNs() + world.random().nextLong(leastListingLag.toNanos(), mostListingLag.toNanos() + 1);
     }
 
-    private boolean isListed(String key) {
+    public boolean isListed(String key) {
         return listedFromNs.getOrDefault(key, Long.MIN_VALUE) <= world.nowNs();
     }
 

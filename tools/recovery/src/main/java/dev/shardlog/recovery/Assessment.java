@@ -120,7 +120,7 @@ record Assessment(
         List<String> missing = missingBrokers();
         if (!missing.isEmpty()) {
             lines.add("The disks of " + String.join(", ", missing)
-                    + " are missing. So are the writes that only they had:");
+                    + " are missing. So are the writes that only they had, as far as the bucket has no copy of them:");
             state.shards().forEach(shard -> {
                 List<String> ranges = rangesOnlyOn(missing, shard);
                 if (!ranges.isEmpty()) {

@@ -50,6 +50,9 @@ public final class CopyAudit {
         CopyAudit audit = new CopyAudit(loop, copy, registry, needed);
         return audit.readTables(Keys.PACKS)
                 .thenCompose(done -> audit.readTables(Keys.LOG))
+                .thenCompose(done -> needed.stream().anyMatch(segment -> incarnationOf(segment) == Keys.SPARE)
+                        ? audit.readTables(Keys.SPARES)
+                        : Done.now())
                 .thenCompose(done -> registry.vouched())
                 .thenCompose(audit::judge);
     }

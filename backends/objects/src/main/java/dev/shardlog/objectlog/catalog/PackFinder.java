@@ -59,7 +59,7 @@ public final class PackFinder {
 
     /** The run that covers the read's offset, in every pack whose table can be had. */
     public CompletableFuture<List<Extent>> findAll(ServiceMessages.ReadUploads read) {
-        return store.listAll(Keys.packs(read.segment().shard()), Keys.packsUpTo(read.segment(), read.offset()))
+        return store.listAll(folderOf(read), keyBefore(read))
                 .thenCompose(items -> Futures.all(candidates(items, read)
                         .map(key -> Table.fetch(store, key, 0)
                                 .thenApply(table -> table.map(
@@ -77,6 +77,14 @@ public final class PackFinder {
                 .thenApply(copies -> copies.stream().flatMap(List::stream).toList());
     }
 
+    private static String folderOf(ServiceMessages.ReadUploads read) {
+        return Keys.packs(Keys.rootOf(read.incarnation()), read.segment().shard());
+    }
+
+    private static String keyBefore(ServiceMessages.ReadUploads read) {
+        return Keys.packsUpTo(Keys.rootOf(read.incarnation()), read.segment(), read.offset());
+    }
+
     private static Stream<String> candidates(List<Bucket.Item> items, ServiceMessages.ReadUploads read) {
         return items.stream()
                 .flatMap(item -> Keys.parsePack(item.key()).stream())
@@ -89,8 +97,8 @@ public final class PackFinder {
     }
 
     private CompletableFuture<Optional<Extent>> search(ServiceMessages.ReadUploads read) {
-        String folder = Keys.packs(read.segment().shard());
-        String after = Keys.packsUpTo(read.segment(), read.offset());
+        String folder = folderOf(read);
+        String after = keyBefore(read);
         return store.list(folder, after)
                 .thenCompose(page ->
                         firstCovering(read, candidates(page.items(), read).iterator()))

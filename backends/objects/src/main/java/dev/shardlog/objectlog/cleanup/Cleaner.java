@@ -64,7 +64,7 @@ public final class Cleaner {
         this.failures = new CleanupFailures(loop);
         this.recordedAtNs = loop.nowNs();
         this.store = context.queue(4);
-        this.packs = new PackSweeper(context);
+        this.packs = new PackSweeper(context, Keys.PACKS);
         this.compactor = new Compactor(context, packs, fetcher, deferred);
     }
 

@@ -20,9 +20,6 @@ final class PackDraft {
     /** A run to copy. */
     record Source(PackDraft draft, SegmentId segment, Extent extent, int bodyAt) {}
 
-    /** Runs are joined up to this size, which is the least that a read of a pack fetches. */
-    private static final int RUN_BYTES = 64 << 10;
-
     /** Keeps the table within the first read of a pack. */
     private static final int MAX_RUNS = 800;
 
@@ -61,7 +58,10 @@ final class PackDraft {
             if ((last != null && extent.offset() < last.next()) || !usable.test(extent)) {
                 continue;
             }
-            Table.append(runs, new Table.Run(segment, extent.offset(), extent.next(), 0, extent.bytes()), RUN_BYTES);
+            Table.append(
+                    runs,
+                    new Table.Run(segment, extent.offset(), extent.next(), 0, extent.bytes()),
+                    Table.PACK_RUN_BYTES);
             sources.add(new Source(this, segment, extent, bodyBytes));
             bodyBytes += extent.bytes();
         }

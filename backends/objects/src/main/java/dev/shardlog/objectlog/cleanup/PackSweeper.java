@@ -25,10 +25,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deletes dead packs. It remembers only the oldest pack of each shard, and lists the shard's packs when that one dies.
  */
-final class PackSweeper {
+public final class PackSweeper {
     private static final int LISTINGS_PER_ROUND = 8;
     private static final int KEYS_PER_DELETE = 1000;
 
+    private final String root;
     private final Registry registry;
     private final BucketQueue store;
 
@@ -40,23 +41,25 @@ final class PackSweeper {
 
     private int nextShard;
 
-    PackSweeper(ServiceContext context) {
+    /** @param root {@link Keys#PACKS} or {@link Keys#SPARES} */
+    public PackSweeper(ServiceContext context, String root) {
+        this.root = root;
         this.registry = context.registry();
         this.store = context.queue(LISTINGS_PER_ROUND);
     }
 
-    void watch(SegmentId last) {
+    public void watch(SegmentId last) {
         watched.merge(last.shard(), last, (one, other) -> one.compareTo(other) <= 0 ? one : other);
     }
 
     /** Starts looking for the oldest pack of every shard. */
     void search() {
         if (search == null || search.isDone()) {
-            search = new FolderWalk(store, Keys.PACKS);
+            search = new FolderWalk(store, root);
         }
     }
 
-    CompletableFuture<Done> round() {
+    public CompletableFuture<Done> round() {
         List<SegmentId> dead = watched.values().stream()
                 .filter(this::isDead)
                 .sorted(Comparator.comparing(last -> last.shard() < nextShard))
@@ -80,7 +83,7 @@ final class PackSweeper {
     /** A pack holds only segments that were linked. A drain lets them die in any order, so its whole range decides. */
     private CompletableFuture<Done> sweep(SegmentId oldest) {
         watched.remove(oldest.shard());
-        return store.listAll(Keys.packs(oldest.shard()), "")
+        return store.listAll(Keys.packs(root, oldest.shard()), "")
                 .thenCompose(items -> {
                     NavigableSet<SegmentId> linked = new TreeSet<>();
                     registry.segments(oldest.shard()).stream()

@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
  * log/shared/INCARNATION/w-NUMBER       one object of a window. Blocks only move to later keys, so no listing skips them
  * log/packs/SHARD/STOP-START-NONCE-INCARNATION
  *                                       a pack; STOP and START are each EPOCH-NUMBER-OFFSET. Before 0.4.0 it named no incarnation
+ * brokers/SHARD/STOP-START-NONCE-0      a spare pack, of one segment that was written to brokers
  * fences/INCARNATION                    never deleted
  * copied/INCARNATION                    how far its open segments were stored when the bucket was moved; never deleted
  * probe                                 put by a stalled service, to learn that the store is back
@@ -24,6 +25,11 @@ import java.util.regex.Pattern;
 public final class Keys {
     public static final String LOG = "log/shared/";
     public static final String PACKS = "log/packs/";
+    public static final String SPARES = "brokers/";
+
+    /** No run has this incarnation. A segment that is placed with it is read from its spare packs. */
+    public static final long SPARE = 0;
+
     public static final String PROBE = "probe";
 
     private static final HexFormat HEX = HexFormat.of();
@@ -33,8 +39,8 @@ public final class Keys {
     private static final Pattern WINDOW = Pattern.compile(LOG + LONG + "/w-" + LONG);
     private static final Pattern DIRECTORY = Pattern.compile(LOG + LONG + "/d-" + LONG + "-" + LONG);
     private static final Pattern ANY_LOG = Pattern.compile(LOG + LONG + "/.*");
-    private static final Pattern PACK = Pattern.compile(
-            PACKS + INT + "/" + String.join("-", INT, INT, LONG, INT, INT, LONG, LONG) + "(?:-" + LONG + ")?");
+    private static final Pattern PACK = Pattern.compile("(?:" + PACKS + "|" + SPARES + ")" + INT + "/"
+            + String.join("-", INT, INT, LONG, INT, INT, LONG, LONG) + "(?:-" + LONG + ")?");
 
     private Keys() {}
 
@@ -86,7 +92,17 @@ public final class Keys {
     }
 
     public static String packs(int shard) {
-        return PACKS + HEX.toHexDigits(shard) + "/";
+        return packs(PACKS, shard);
+    }
+
+    /** @param root {@link #PACKS} or {@link #SPARES} */
+    public static String packs(String root, int shard) {
+        return root + HEX.toHexDigits(shard) + "/";
+    }
+
+    /** Where an incarnation's packs are. */
+    public static String rootOf(long incarnation) {
+        return incarnation == SPARE ? SPARES : PACKS;
     }
 
     /** Starts the keys of the packs that end with a drain's copy, which has epoch 0. */
@@ -98,14 +114,18 @@ public final class Keys {
     public static String pack(Table table, long incarnation) {
         Table.Run first = table.runs().getFirst();
         Table.Run last = table.runs().getLast();
-        return packs(last.segment().shard()) + point(last.segment(), last.next()) + "-"
+        return packs(rootOf(incarnation), last.segment().shard()) + point(last.segment(), last.next()) + "-"
                 + point(first.segment(), first.offset()) + "-" + HEX.toHexDigits(table.sequence()) + "-"
                 + HEX.toHexDigits(incarnation);
     }
 
     /** Sorts after the packs that stop at or before an offset, and before the others. */
     public static String packsUpTo(SegmentId segment, long offset) {
-        return past(packs(segment.shard()) + point(segment, offset));
+        return packsUpTo(PACKS, segment, offset);
+    }
+
+    public static String packsUpTo(String root, SegmentId segment, long offset) {
+        return past(packs(root, segment.shard()) + point(segment, offset));
     }
 
     /** Sorts after every key of ours that starts with the prefix. */

@@ -28,6 +28,9 @@ import java.util.concurrent.CompletableFuture;
  * Since version 2, the top bit of {@code bytes} says that the run is sent for the first time. A directory is a row of tables with no blocks between them.
  */
 public record Table(long sequence, List<Run> runs) {
+    /** A pack's runs are joined up to this size, which is the least that a read of it fetches. */
+    public static final int PACK_RUN_BYTES = 64 << 10;
+
     private static final int MAGIC = 0x534c4f42; // "SLOB"
     private static final int VERSION = 2;
     private static final int COUNT_AT = 8;

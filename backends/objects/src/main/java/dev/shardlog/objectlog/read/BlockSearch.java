@@ -7,6 +7,7 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.objectlog.catalog.BucketScan;
 import dev.shardlog.objectlog.catalog.PackFinder;
 import dev.shardlog.objectlog.format.Extents.Extent;
+import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.format.RunSalvage;
 import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
@@ -81,12 +82,17 @@ final class BlockSearch {
 
     /** Gives at least one block, or fails. Call {@link #release} afterwards. */
     CompletableFuture<List<Block>> run() {
-        return firstOf(List.of(
-                        this::fromShared,
-                        () -> context.registry().fate(read.segment()) instanceof Fate.Ended ? fromPacks() : none(),
-                        () -> survey.refresh().thenCompose(done -> fromShared()),
-                        () -> survey.search().thenCompose(done -> fromShared()),
-                        this::fromPacks))
+        return firstOf(
+                        read.incarnation() == Keys.SPARE
+                                ? List.of(this::fromPacks)
+                                : List.of(
+                                        this::fromShared,
+                                        () -> context.registry().fate(read.segment()) instanceof Fate.Ended
+                                                ? fromPacks()
+                                                : none(),
+                                        () -> survey.refresh().thenCompose(done -> fromShared()),
+                                        () -> survey.search().thenCompose(done -> fromShared()),
+                                        this::fromPacks))
                 .thenApply(blocks -> {
                     if (blocks.isEmpty()) {
                         throw firstFailure != null

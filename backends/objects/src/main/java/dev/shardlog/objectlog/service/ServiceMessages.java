@@ -53,6 +53,10 @@ public final class ServiceMessages {
     @WireName("objects.survey-uploads")
     public record SurveyUploads(int shard, int belowEpoch) implements Request<Survey> {}
 
+    /** Asks any service for the segments of a shard that have spare packs. */
+    @WireName("objects.survey-spares")
+    public record SurveySpares(int shard) implements Request<Survey> {}
+
     /** Where a sealed segment stops. */
     public record Tail(long offset) {
         public static final Tail DEAD = new Tail(-1);

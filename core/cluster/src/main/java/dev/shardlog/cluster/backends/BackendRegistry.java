@@ -199,11 +199,16 @@ public final class BackendRegistry implements Registry {
             Chain earlier =
                     before.isEmpty() ? Chain.EMPTY : before.get(shard.number()).chain();
             if (shard.chain() != earlier) {
-                shard.chain()
-                        .compareWith(
-                                earlier,
-                                removed -> add.accept(removed, new Fate.Dead()),
-                                changed -> add.accept(changed, changed.fate()));
+                shard.chain().compareWith(earlier, removed -> add.accept(removed, new Fate.Dead()), changed -> {
+                    // A rebuild may move a segment to its spare copy, which has the same id.
+                    Segment old = earlier.find(changed.id());
+                    if (old != null
+                            && old.storedAs().equals(changed.storedAs())
+                            && !old.backend().equals(changed.backend())) {
+                        add.accept(old, new Fate.Dead());
+                    }
+                    add.accept(changed, changed.fate());
+                });
             }
         }
         return changes;

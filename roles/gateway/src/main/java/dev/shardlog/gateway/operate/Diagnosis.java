@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -197,25 +198,40 @@ final class Diagnosis {
     }
 
     private List<String> exposure() {
-        long ageMillis = highest(Condition.RECOVERABLE_AGE_MILLIS);
+        long ageMillis = exposedMillis(conditions().entrySet().stream()
+                        .filter(node -> isUp(node.getKey()))
+                        .map(node -> node.getValue().figures())
+                        .toList())
+                .orElse(0L);
         return ageMillis < EXPOSURE_PATIENCE.toMillis()
                 ? List.of()
                 : List.of("the last point that could be recovered from the bucket alone is "
                         + Duration.ofMillis(ageMillis).toMinutes() + " minutes old");
     }
 
-    /** How far back a recovery from the bucket alone would go. Null unless an indexer that is up has said. */
+    /** How far back a recovery from the bucket alone would go. Null unless an indexer or a service that is up has said. */
     static @Nullable Long recoverableAgeMillis(Status status) {
         List<Map<String, Long>> figures = status.nodes().stream()
                 .filter(node -> node.liveness().equals("up"))
                 .map(Status.NodeView::figures)
                 .toList();
-        return figures.stream().noneMatch(each -> each.containsKey(Condition.RECOVERABLE_AGE_MILLIS))
-                ? null
-                : figures.stream()
-                        .flatMap(each -> Stream.of(Condition.RECOVERABLE_AGE_MILLIS, Condition.ARCHIVE_LAG_MILLIS)
-                                .map(name -> each.getOrDefault(name, 0L)))
-                        .reduce(0L, Math::max);
+        return exposedMillis(figures)
+                .map(age -> Math.max(
+                        age, highest(figures, Condition.ARCHIVE_LAG_MILLIS).orElse(0L)))
+                .orElse(null);
+    }
+
+    /** A write on brokers is safe once either a snapshot or the archive of the log has it. */
+    private static Optional<Long> exposedMillis(List<Map<String, Long>> figures) {
+        return Stream.of(Condition.RECOVERABLE_AGE_MILLIS, Condition.LOG_ARCHIVE_LAG_MILLIS)
+                .flatMap(name -> highest(figures, name).stream())
+                .min(Long::compare);
+    }
+
+    private static Optional<Long> highest(List<Map<String, Long>> figures, String name) {
+        return figures.stream()
+                .flatMap(each -> Stream.ofNullable(each.get(name)))
+                .max(Long::compare);
     }
 
     private List<String> archiveTrouble() {

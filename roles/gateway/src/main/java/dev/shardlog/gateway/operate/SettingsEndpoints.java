@@ -4,6 +4,7 @@ import dev.shardlog.client.api.SettingList;
 import dev.shardlog.cluster.ChangeFeed;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Economy;
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.SettingsCommand;
@@ -32,6 +33,7 @@ public final class SettingsEndpoints {
     private static final String CHANGES = "changes";
     private static final String OBJECT_LOG = "object_log";
     private static final String COMPRESSION = "compression";
+    private static final String ARCHIVE = "archive";
     private static final int MOST_REPLICAS = 1000;
     private static final Duration LONGEST_RETENTION = Duration.ofDays(36_500);
 
@@ -48,8 +50,8 @@ public final class SettingsEndpoints {
     }
 
     public CompletableFuture<Reply> set(ApiCall call) {
-        JsonBody body =
-                JsonBody.parse(call.body(), FORMAT, RETENTION, REPLICAS, PARTITIONS, CHANGES, OBJECT_LOG, COMPRESSION);
+        JsonBody body = JsonBody.parse(
+                call.body(), FORMAT, RETENTION, REPLICAS, PARTITIONS, CHANGES, OBJECT_LOG, COMPRESSION, ARCHIVE);
         Long retentionMillis =
                 body.has(RETENTION) ? retention(body.text(RETENTION)).toMillis() : null;
         return surveyor.synced()
@@ -62,7 +64,8 @@ public final class SettingsEndpoints {
                                 count(body, PARTITIONS, state.shards().size()),
                                 flag(body, CHANGES, "true", "false"),
                                 flag(body, OBJECT_LOG, "thrifty", "fast"),
-                                flag(body, COMPRESSION, "true", "false"))))
+                                flag(body, COMPRESSION, "true", "false"),
+                                flag(body, ARCHIVE, "on", "off"))))
                 .thenApply(SettingsEndpoints::reply);
     }
 
@@ -104,6 +107,8 @@ public final class SettingsEndpoints {
 
     private static Reply reply(ClusterState state) {
         Map<String, String> settings = new TreeMap<>(Map.of(
+                ARCHIVE,
+                LogArchive.isOn(state) ? "on" : "off",
                 COMPRESSION,
                 Boolean.toString(Economy.compresses(state)),
                 OBJECT_LOG,

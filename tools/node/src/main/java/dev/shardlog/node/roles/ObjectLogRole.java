@@ -8,12 +8,14 @@ import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.backends.BackendRegistry;
+import dev.shardlog.cluster.backends.BrokersLog;
 import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.objectlog.ObjectLog;
 import dev.shardlog.objectlog.service.ObjectTuning;
+import dev.shardlog.objectlog.spare.SparePacker;
 
 /** An object-log service. A third of its heap holds blocks, which leaves room for their copies in transit. */
 final class ObjectLogRole {
@@ -43,13 +45,17 @@ final class ObjectLogRole {
                     checked.presence(),
                     ObjectLog.DATA_PREFIX,
                     backend.equals(ClusterOptions.OBJECTS) ? ArchiveTuning.DEFAULT : null);
-            return new ObjectLog(
+            ObjectLog service = new ObjectLog(
                     host.loop(),
                     host.network(),
                     bucket,
                     new BackendRegistry(metadata, backend),
                     bucket.presence(),
                     ObjectTuning.DEFAULT.withMemory(Runtime.getRuntime().maxMemory() / 3));
+            if (backend.equals(ClusterOptions.OBJECTS)) {
+                service.keepSpareOf(new BrokersLog(metadata, host.presence(), new Backends(host)), SparePacker.PERIOD);
+            }
+            return service;
         });
     }
 }

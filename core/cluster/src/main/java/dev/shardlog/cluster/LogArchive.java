@@ -1,0 +1,31 @@
+package dev.shardlog.cluster;
+
+/**
+ * The setting {@code archive}. While it is on, the brokers' log is copied to the cluster's bucket.
+ *
+ * <p>It gains a recovery that loses at most a minute when every broker is lost, and keeps the log's history. It is off because it
+ * raised the writes' p99 from 14-18 ms to 26-33, on a machine where the bucket shared the brokers' disk and cores. Turn it on
+ * where the brokers could be lost together, and the writes have that to spare. See journal/brokers-packs.md.
+ */
+public final class LogArchive {
+    /** Absent until it is first turned on, and empty while it is off again. */
+    static final String KEY = "log-archive";
+
+    private LogArchive() {}
+
+    public static boolean isOn(ClusterState state) {
+        Stored stored = state.values().get(KEY);
+        return stored != null && stored.bytes().length > 0;
+    }
+
+    public static boolean hasBeenOn(ClusterState state) {
+        return state.values().containsKey(KEY);
+    }
+
+    static void set(Draft draft, boolean on) {
+        if (on != isOn(draft.before)) {
+            draft.values().put(KEY, new Stored(draft.version(), new byte[on ? 1 : 0]));
+            draft.note(0, "set the archive to " + (on ? "on" : "off"));
+        }
+    }
+}

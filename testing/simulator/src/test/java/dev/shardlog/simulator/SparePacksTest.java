@@ -1,0 +1,182 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.ClusterRecoveryTest.ANY_LOSS;
+import static dev.shardlog.simulator.ClusterRecoveryTest.NO_LOSS;
+import static dev.shardlog.simulator.ClusterRecoveryTest.losing;
+import static dev.shardlog.simulator.ClusterRecoveryTest.start;
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.log.Gap;
+import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The brokers' log is copied to the bucket, and a recovery that has lost the brokers goes on from there. */
+@Tag("slow")
+final class SparePacksTest {
+    private static Scene archiving(Scene scene) {
+        scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(true)));
+        scene.runMillis(3000);
+        return scene;
+    }
+
+    private static Scene written(String backend, int indexers) {
+        return archiving(ClusterRecoveryTest.written(backend, indexers));
+    }
+
+    private static void write(Scene scene, int calls) {
+        for (int call = 0; call < calls; call++) {
+            scene.call(0).await();
+        }
+        scene.runMillis(4000);
+    }
+
+    private static void loseEveryDisk(Scene scene) {
+        StoppedCluster stopped = losing(scene, Role.values());
+        stopped.recover(ANY_LOSS);
+        start(scene, stopped);
+    }
+
+    private static List<Long> gapStarts(Scene scene) {
+        return scene.shard(0).chain().gaps().stream().map(Gap::from).toList();
+    }
+
+    private static long lagMillis(Scene scene) {
+        return scene.cluster.condition("object-log-1").figures().getOrDefault(Condition.LOG_ARCHIVE_LAG_MILLIS, -1L);
+    }
+
+    @Test
+    void documentsThatNoSnapshotHasComeBack() {
+        Scene scene = written(BROKERS, 2);
+        SimBucket.Rule stalled =
+                scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
+        Http shop = new Http(scene.cluster, "shop");
+        shop.await("PUT /products/_doc/before", "{}");
+        scene.switchTo(OBJECTS);
+        shop.await("PUT /products/_doc/between", "{}");
+        scene.switchTo(BROKERS);
+        shop.await("PUT /products/_doc/after", "{}");
+        scene.runMillis(4000);
+
+        StoppedCluster stopped = losing(scene, Role.values());
+        stalled.lift();
+        stopped.recover(ANY_LOSS);
+        start(scene, stopped);
+
+        shop.await("POST /_refresh", "");
+        assertThat(shop.await("GET /products/_search", "").at("/hits/hits").findValuesAsString("_id"))
+                .containsExactlyInAnyOrder("before", "between", "after");
+        ApiClients.requireAgreement(shop, 0);
+    }
+
+    @Test
+    void aResendGetsItsFirstPositionAfterTwoSuchLosses() {
+        Scene scene = written(BROKERS, 0);
+        Scene.Call call = scene.call(0);
+        call.await();
+        write(scene, 20);
+        loseEveryDisk(scene);
+        write(scene, 3);
+        loseEveryDisk(scene);
+
+        assertThat(gapStarts(scene)).containsExactly(22L, 25 + Gap.AFTER_RECOVERY);
+        assertThat(call.await().position()).isEqualTo(1);
+    }
+
+    @Test
+    void writesGoOnWhileTheBucketIsDownAndARestartedServiceCatchesUp() {
+        Scene scene = written(BROKERS, 0);
+        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
+        write(scene, 10);
+        scene.runMillis(20_000);
+        assertThat(lagMillis(scene)).isGreaterThan(23_000);
+
+        scene.cluster.reboot("object-log-1");
+        outage.lift();
+        scene.runMillis(20_000);
+        assertThat(lagMillis(scene)).isBetween(0L, 2000L);
+        loseEveryDisk(scene);
+        assertThat(gapStarts(scene)).containsExactly(11L);
+    }
+
+    @Test
+    void anOldBrokersShorterCopyDoesNotCountInThisRecoveryOrTheNext() {
+        Scene scene = written(BROKERS, 0);
+        SimDisk old = scene.cluster.node("broker-1").disk().copy();
+        write(scene, 5);
+        StoppedCluster stopped = losing(scene, Role.METADATA, Role.BROKER);
+        stopped.replaceDisk("broker-1", old);
+        stopped.recover(ANY_LOSS);
+        start(scene, stopped);
+        assertThat(gapStarts(scene)).containsExactly(6L);
+        write(scene, 1);
+
+        stopped = losing(scene, Role.METADATA);
+        stopped.recover(NO_LOSS);
+        start(scene, stopped);
+        assertThat(gapStarts(scene)).containsExactly(6L);
+        assertThat(scene.shard(0).chain().segments().getFirst().backend()).isEqualTo(OBJECTS);
+    }
+
+    @Test
+    void aMissingPackEndsWhatComesBackOfItsSegment() {
+        Scene scene = written(BROKERS, 0);
+        SimBucket bucket = scene.cluster.bucket();
+        List<String> earlier = bucket.keys(Keys.SPARES);
+        write(scene, 1);
+        List<String> middle = bucket.keys(Keys.SPARES).stream()
+                .filter(key -> !earlier.contains(key))
+                .toList();
+        write(scene, 1);
+        middle.forEach(bucket::lose);
+
+        loseEveryDisk(scene);
+        assertThat(gapStarts(scene)).containsExactly(1L);
+    }
+
+    @Test
+    void byDefaultTheBucketIsNotEvenAsked() {
+        Scene scene = new Scene(1, BROKERS);
+        scene.cluster.bucket().refuse(call -> {
+            assertThat(call.key()).doesNotStartWith(Keys.SPARES);
+            return false;
+        });
+        write(scene, 5);
+        assertThat(scene.cluster.bucket().keys(Keys.SPARES)).isEmpty();
+    }
+
+    @Test
+    void nothingIsCopiedWhileTheArchiveIsOff() {
+        Scene scene = written(BROKERS, 0);
+        scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
+        write(scene, 0);
+        write(scene, 5);
+        assertThat(lagMillis(scene)).isEqualTo(-1);
+
+        loseEveryDisk(scene);
+        assertThat(gapStarts(scene)).containsExactly(1L);
+    }
+
+    @Test
+    void packsGoWithTheirSegmentsEvenAfterTheArchiveIsTurnedOff() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 0, Duration.ofSeconds(5)), BROKERS);
+        write(archiving(scene), 5);
+        assertThat(scene.cluster.bucket().keys(Keys.SPARES)).isNotEmpty();
+
+        scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
+        scene.cluster.reboot("object-log-1");
+        scene.switchTo(OBJECTS);
+        scene.allowCleanup();
+        scene.until("cleanup", () -> scene.cluster.bucket().keys(Keys.SPARES).isEmpty());
+    }
+}
