@@ -21,7 +21,7 @@ groups:
         expr: max(shardlog_metadata_reachable) == 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "The metadata store has no majority. Takeovers, switches and gets wait."}
+        annotations: {summary: "The metadata store has no majority. Takeovers, switches and refreshes wait."}
       - alert: ShardlogWritesRefused
         expr: max by (backend) (shardlog_backend_refused) > 0
         for: 2m
