@@ -11,6 +11,7 @@ Changes that only add cases, or follow a signature, are left out. The verdicts a
 | `SearchWorkersTest.onlyTheBackgroundWorkersRunWhileIndexingIsBehind` | Deleted with its rule | Right, but no other test of the class counted the background workers. **A new one** has 4 searches take ordinary workers, and 8 that have waited the background ones |
 | `CutHealthTest` | The cut includes the coordinator | Right, since that is now a detour. The former cut had no test left. **It is back**, and health must not be red |
 | `UnheardDeletionTest` | The same, in three cases | Right. **The former cut is back** for a deletion and a swap: the change is stored, and every later write is kept |
+| `RecoverablePointTest.writesOnObjectsNeedNoSnapshot` | It turns `archive` on | The default had lost its test. **It now runs both ways** |
 
 ## Those that were left as they are
 
@@ -21,6 +22,8 @@ Changes that only add cases, or follow a signature, are left out. The verdicts a
 | `HttpApiTest`, three cases of hedging | They find out which node the client chose | As strict, and the first is stricter: a probe can no longer wake the stalled node. As before, the second sets no lower bound on the requests to the slow node |
 | `FreshnessTest`, the early answer | The claimed tail lacks the last write | As strict. Every get now asks early, and without the short claim its first answer would not be stale |
 | `GapWatch` | A gap wholly below an earlier head needs no acceptance | Looser, and right: cleanup had taken those positions. The head is noted after the check, so a rebuild cannot excuse its own gap |
+| `ChainWatch`, `History` | After a recovery, a segment may pass from brokers to the spare packs | Looser by that case alone. `GapWatch` also checks that no gap takes a write of those packs |
+| The seeds with disasters | The even ones turn `archive` on | Each kind of disaster runs both ways, but the default has half of its former seeds |
 | `ApiClients.audit`, `IndexModel` | A repeated drop changes nothing, and after a recovery counts once | Looser, and right by the manual. With no recovery every drop still counts |
 | The judge's `check_chains` | An order counts as stored if its version is greater than its condition, not merely different | Right: a stored order always gets a greater one |
 | `ReplicaMoverTest`, the width | Both rates times 0.6 | As strict. A partition's rate went from 50,000 to 30,000 |
@@ -30,7 +33,7 @@ Changes that only add cases, or follow a signature, are left out. The verdicts a
 | `RecoverTest`, `StockClientsTest` | Split into several classes | Every case is kept |
 | `ShardPaceTest` | A flood is limited in a third of a second, for a half | Stricter |
 | `LateRequestsTest` | `_export` is no order, and named producers' routes are | Stricter. An export changes nothing |
-| `RequestsTest`, `RoutingTest`, `CarelessInputTest`, `JvmOptionsTest` | Other examples of what is refused, and new values | As strict |
+| `RequestsTest`, `RoutingTest`, `CarelessInputTest`, `JvmOptionsTest`, `SettingsTest`, `ScenarioFileTest` | Other examples of what is refused, and new values | As strict |
 | `RaceCourse` | A bulk is resent after a 429 | It is a benchmark, and does so for both servers. The resends have no bound |
 
 ## A flaky test

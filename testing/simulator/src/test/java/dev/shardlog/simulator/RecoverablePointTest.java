@@ -6,6 +6,8 @@ import dev.shardlog.cluster.SnapshotPointers;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Health says how old the oldest write is that only brokers have. */
 @Tag("slow")
@@ -43,9 +45,10 @@ class RecoverablePointTest {
         assertThat(ageAfter(Duration.ofSeconds(2))).isGreaterThan(12_000);
     }
 
-    @Test
-    void writesOnObjectsNeedNoSnapshot() {
-        scene.ask("PUT /_log/settings", "{\"archive\":\"on\"}");
+    @ParameterizedTest
+    @ValueSource(strings = {"off", "on"})
+    void writesOnObjectsNeedNoSnapshot(String archive) {
+        scene.ask("PUT /_log/settings", "{\"archive\":\"" + archive + "\"}");
         scene.switchTo(SimCluster.OBJECTS);
         scene.world.runFor(Duration.ofSeconds(3));
         scene.feedFor("shop", 2);
