@@ -3,21 +3,31 @@ package dev.shardlog.simulator;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.Role;
+import dev.shardlog.log.Batch;
+import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.testkit.Rot;
+import dev.shardlog.testkit.StoredBlocks;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Looks at the brokers' disks, to see whether every copy exists that a green cluster claims. */
 final class Copies {
     private static final int WANTED = 3;
 
-    private static final Pattern WAIT = Pattern.compile("waits for a sound copy of position (\\d+) of shard (\\d+)");
+    /** An announced segment has no positions yet. */
+    private static final Pattern WAIT = Pattern.compile(
+            "waits for a sound copy of (?:position (\\d+) of shard (\\d+)|offset 0 of segment ((\\d+)-\\d+-\\d+))");
 
     private Copies() {}
 
@@ -57,17 +67,52 @@ final class Copies {
                 .toList();
         return !waits.isEmpty()
                 && waits.stream()
-                        .allMatch(wait -> isGone(
-                                cluster, history, Integer.parseInt(wait.group(2)), Long.parseLong(wait.group(1))));
+                        .allMatch(wait -> wait.group(1) != null
+                                ? isGone(
+                                        cluster,
+                                        history,
+                                        Integer.parseInt(wait.group(2)),
+                                        Long.parseLong(wait.group(1)))
+                                : isAnnouncedAndGone(cluster, history, Integer.parseInt(wait.group(4)), wait.group(3)));
     }
 
     private static boolean isGone(SimCluster cluster, History history, int shard, long position) {
         Segment open = requireNonNull(cluster.state().shard(shard).chain().open());
         long offset = open.offsetOf(position);
         return history.records(shard).stream().allMatch(record -> record.position() < position)
-                && cluster.names(Role.BROKER).stream()
-                        .flatMap(broker -> Rot.soundBlocks(cluster.node(broker).disk()).stream())
-                        .noneMatch(block -> block.segment().equals(open.id()) && block.offset() == offset);
+                && soundBlocks(cluster, open).noneMatch(block -> block.offset() == offset);
+    }
+
+    /** No block of it is left, and the segment before it has every write from its start on that anybody was told of. */
+    private static boolean isAnnouncedAndGone(SimCluster cluster, History history, int shard, String id) {
+        Chain chain = cluster.state().shard(shard).chain();
+        Segment announced = chain.announced();
+        Segment open = chain.open();
+        if (announced == null || open == null || !announced.id().toString().equals(id)) {
+            return false;
+        }
+        List<LogRecord> kept = new ArrayList<>();
+        soundBlocks(cluster, open)
+                .filter(block -> block.offset() >= open.openingLength())
+                .map(block -> new Batch(open.positionAfter(block.offset()), block))
+                .forEach(batch -> batch.decode(batch.position(), batch.next(), kept));
+        return soundBlocks(cluster, announced).findAny().isEmpty()
+                && history.records(shard).stream()
+                        .filter(told -> told.position() >= open.start())
+                        .allMatch(told -> kept.stream().anyMatch(record -> isSame(record, told)));
+    }
+
+    private static boolean isSame(LogRecord one, LogRecord other) {
+        return one.position() == other.position()
+                && one.timestamp() == other.timestamp()
+                && Arrays.equals(one.write().doc(), other.write().doc());
+    }
+
+    private static Stream<Block> soundBlocks(SimCluster cluster, Segment segment) {
+        return cluster.names(Role.BROKER).stream()
+                .flatMap(broker -> cluster.node(broker).disk().peekSynced().stream())
+                .flatMap(bytes -> StoredBlocks.in("", bytes).values().stream())
+                .filter(block -> block.segment().equals(segment.id()));
     }
 
     private static long endedLength(Segment segment) {
