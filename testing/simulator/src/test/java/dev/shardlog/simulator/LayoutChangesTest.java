@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions and replicas change while {@link ApiClients} write, get, refresh and search, and cleanup is eager. */
 @Tag("slow")
+@Tag("longest")
 final class LayoutChangesTest {
     private static final class Shop {
         final World world;

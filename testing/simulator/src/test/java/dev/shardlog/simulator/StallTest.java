@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The longest wait of a write under each single fault of a writer or a backend, on a store as slow as S3. Time is virtual. */
 @Tag("slow")
+@Tag("longest")
 class StallTest {
     private static final Duration SECOND = ofSeconds(1);
     private static final SimCluster.Shape SHAPE = new SimCluster.Shape(9, 3, 1, 3, 3, 2);

@@ -1,6 +1,7 @@
 package dev.shardlog.testkit;
 
 import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Codecs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -36,7 +37,7 @@ public final class NestedCatalog {
 
     static final List<String> WORDS = List.of("oak", "lamp", "desk", "disk", "red", "large", "soft", "wool", "steel");
     static final List<String> COLORS = List.of("red", "blue", "green", "black", "white", "amber");
-    private static final JsonMapper JSON = JsonMapper.builder().build();
+    private static final JsonMapper JSON = Codecs.mapper().build();
 
     private final RandomGenerator random;
     private final String index;
