@@ -42,3 +42,9 @@ The indexers' cores went to searching (3.4), applying (2.3), the event loop (1.6
 - Every kind of query has a p99 of 0.5 to 2 s, filters too. That looks like stalls, and not like the cost of a search. Plot the waits by second.
 - The optimising compiler takes 1.3 cores on writers and 0.9 on indexers, from 20 s to 100 s.
 - The extra attempts suggest that feeds were paced, and a paced run does not count toward the peak. Writers' CPU has grown by a fifth, for a reason that is not known.
+
+## What ended the tail
+
+With the [JVMs' defaults](jvm-defaults.md), the [path of a query](query-path.md) and the apply thread's changes (cf88aa7c), the same load passed every check in three runs of three, with a query p99 of 22 to 23 ms.
+[The manual](../docs/performance.md#a-shops-storefront) has those runs. They were on faster machines than the ones above, but 0.4.0 did no better there.
+Part of the gain is the benchmark's own: its nodes now share its session, so Linux no longer starves the generator and the indexers. 0.4.0 ran with its own `bench`, and so without that.

@@ -8,6 +8,6 @@
 |---|---|
 | JUnit's threads, in one JVM | Not tried. Tests of memory would share a heap |
 | Four JVMs for each module, four modules at once | Every test in 9 minutes, without the linters, beside other builds. Chosen at first. With the tests of recovery and the linters it grew to 38 minutes, since the two longest modules start last, after 18 |
-| Lint and compile once, then one JVM for each class, from one queue for all modules | Chosen. Maven has no way to start a module's tests before those of the modules below it have ended |
+| Lint and compile once, then one JVM for each class, from one queue for all modules | Chosen. Maven has no way to start a module's tests before those of the modules below it have ended. Beside other work, linting took 5 minutes and all tests 11. The quick tier took 9 minutes in all at a load average of 60, so it misses its 3 |
 | Tag the quick classes | Not chosen: a new test would be left out until someone thought of it |
 | Tag the classes that take over about 10 s | Chosen, as `test --quick` |
