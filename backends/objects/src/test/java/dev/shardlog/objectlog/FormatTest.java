@@ -102,7 +102,7 @@ class FormatTest {
 
         SegmentId segment = sameSegment ? last.segment() : segment(new SplittableRandom(~seed));
         int order = segment.compareTo(last.segment());
-        assertThat(key.compareTo(Keys.packsUpTo(segment, last.next() + beyond)) > 0)
+        assertThat(key.compareTo(Keys.packsUpTo(Keys.rootOf(~seed), segment, last.next() + beyond)) > 0)
                 .isEqualTo(order < 0 || (order == 0 && beyond < 0));
     }
 
