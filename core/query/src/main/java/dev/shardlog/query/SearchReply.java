@@ -10,6 +10,7 @@ import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.plan.Search;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,9 +28,13 @@ record SearchReply(JsonReply reply, @Nullable Recount recount) {
 
     /** @param json what the reply has besides its hits and aggregations */
     static SearchReply of(
-            SearchRequest request, List<IndexerMessages.Part> parts, Scatter.Caller caller, ObjectNode json) {
+            SearchRequest request,
+            List<IndexerMessages.Part> parts,
+            Scatter.Caller caller,
+            ToLongFunction<String> terms,
+            ObjectNode json) {
         Search search = request.search();
-        HitWriter hits = new HitWriter(caller.memory());
+        HitWriter hits = new HitWriter(caller.memory(), terms);
         List<Ranking.Ranked> best = Ranking.best(search, parts);
         ObjectNode found = hits(request, parts, best, hits);
         json.set("hits", found);

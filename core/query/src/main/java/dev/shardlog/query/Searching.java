@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -218,9 +219,10 @@ public final class Searching {
                 : new SuggestPhase(scatter, offload, result.state(), result.caller())
                         .run(suggestions)
                         .thenApply(found -> found.isEmpty() ? json : json.set("suggest", found));
+        ToLongFunction<String> terms = access.terms.in(result.state());
         return frame.thenCompose(framed -> offload.run(
                 SearchReply.workOf(result.request().search(), parts),
-                () -> SearchReply.of(result.request(), parts, result.caller(), framed)));
+                () -> SearchReply.of(result.request(), parts, result.caller(), terms, framed)));
     }
 
     private static ObjectNode withShards(ObjectNode json, Result result) {

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.PrimaryTerms;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
@@ -337,7 +338,7 @@ class UpgradeTest {
     }
 
     private static byte[] ifSeqNo(long seqNo) {
-        return new Conditions(Conditions.Check.SEQ_NO, seqNo, Conditions.PRIMARY_TERM, 0).encode();
+        return new Conditions(Conditions.Check.SEQ_NO, seqNo, PrimaryTerms.PLAIN, 0).encode();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.shardlog.documents.writes;
 
+import dev.shardlog.documents.mapping.PrimaryTerms;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Bytes;
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * @param upsert the document that a set creates, if that is not its own
  */
 public record Conditions(Check check, long number, long term, int flags, byte @Nullable [] upsert) {
-    /** Positions are never reused, so a seq_no needs no term to tell it from another. */
-    public static final long PRIMARY_TERM = 1;
-
     /** A set on an absent document creates it. */
     public static final int OR_CREATE = 1;
     /** A set that would change no value leaves the version too. */
@@ -119,18 +117,18 @@ public record Conditions(Check check, long number, long term, int flags, byte @N
      *
      * @param version the document's, or that of its recent deletion, or else -1
      */
-    public @Nullable String conflict(@Nullable StoredDocument document, long version) {
+    public @Nullable String conflict(String index, @Nullable StoredDocument document, long version) {
         return switch (check) {
             case NONE -> null;
             case ABSENT -> document == null ? null : "document already exists (current version [" + version + "])";
             case SEQ_NO ->
-                document != null && document.seqNo() == number && term == PRIMARY_TERM
+                document != null && document.seqNo() == number && PrimaryTerms.accepts(index, term)
                         ? null
                         : "required seqNo [" + number + "], primary term [" + term + "]. "
                                 + (document == null
                                         ? "but no document was found"
                                         : "current document has seqNo [" + document.seqNo() + "] and primary term ["
-                                                + PRIMARY_TERM + "]");
+                                                + PrimaryTerms.toCompare(index, term) + "]");
             case EXTERNAL ->
                 version < number
                         ? null

@@ -256,7 +256,7 @@ public final class Effects {
                         : turn.outcome(Outcome.Kind.NOT_FOUND, 0, position, Outcome.NO_DETAIL);
             }
             long before = versionBefore(mapping.index(), turn, old);
-            String conflict = conditions == null ? null : conditions.conflict(old, before);
+            String conflict = conditions == null ? null : conditions.conflict(write.index(), old, before);
             Outcome conflicted = conflict == null
                     ? null
                     : Outcome.refused(Outcome.Kind.CONFLICT, "[" + write.id() + "]: version conflict, " + conflict);

@@ -3,6 +3,7 @@ package dev.shardlog.index.details;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.mapping.PrimaryTerms;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.NestedObjects;
 import dev.shardlog.index.hits.HitFetcher;
@@ -136,8 +137,8 @@ final class NestedHitFinder implements Detail {
                         ? Float.valueOf(bestScore)
                         : null);
         ArrayNode listed = list.putArray("hits");
-        // The fetcher has counted these hits.
-        HitWriter writer = new HitWriter(bytes -> {});
+        // The fetcher has counted these hits. Aliases are not known here, and an index always accepts its own term.
+        HitWriter writer = new HitWriter(bytes -> {}, PrimaryTerms::own);
         hits.forEach(hit -> writer.add(listed, Names.nameOf(index), hit, page, asked.fetch()));
         if (!page.sort().isEmpty()) {
             // As in OpenSearch, a score then shows only among the sort values.

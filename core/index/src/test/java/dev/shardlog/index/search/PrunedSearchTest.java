@@ -3,6 +3,7 @@ package dev.shardlog.index.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.documents.mapping.PrimaryTerms;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.index.columns.View;
@@ -195,7 +196,7 @@ class PrunedSearchTest {
                 .withAggregations(asked);
         SearchMemory.Reservation memory = new SearchMemory(1 << 30).reserve();
         ObjectNode reply = Json.object();
-        new AggregationMerger(false, new HitWriter(memory), memory)
+        new AggregationMerger(false, new HitWriter(memory, PrimaryTerms::own), memory)
                 .write(reply, asked, List.of(find(search).aggregations()));
         return reply.at("/codes/value").longValue();
     }

@@ -3,7 +3,6 @@ package dev.shardlog.query.hits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.values.Json;
-import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.query.model.SearchMemory;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
@@ -24,15 +24,17 @@ public final class HitWriter {
     private static final int HIT_BYTES = 768;
 
     private final LongConsumer memory;
+    private final ToLongFunction<String> terms;
     private final List<byte[]> sources = new ArrayList<>();
     private int sourceBytes;
 
-    public HitWriter(SearchMemory.Reservation memory) {
-        this(memory::add);
+    public HitWriter(SearchMemory.Reservation memory, ToLongFunction<String> terms) {
+        this(memory::add, terms);
     }
 
     /** @param memory is told of the bytes that it takes */
-    public HitWriter(LongConsumer memory) {
+    public HitWriter(LongConsumer memory, ToLongFunction<String> terms) {
+        this.terms = terms;
         this.memory = memory;
     }
 
@@ -48,7 +50,7 @@ public final class HitWriter {
             json.put("_version", document.version());
         }
         if (fetch.withSeqNo()) {
-            json.put("_seq_no", document.seqNo()).put("_primary_term", Conditions.PRIMARY_TERM);
+            json.put("_seq_no", document.seqNo()).put("_primary_term", terms.applyAsLong(index));
         }
         json.put("_score", page.scored() ? Float.valueOf(hit.score()) : null);
         if (fetch.source() != null) {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads documents, and tells a gateway what it needs around a write. It lives on a loop, and its calls never throw. */
@@ -34,7 +35,7 @@ public final class DocumentClient {
      *
      * @param index never an alias
      */
-    public record Got(String index, @Nullable Document document) {}
+    public record Got(String index, long term, @Nullable Document document) {}
 
     /** Gets documents for one request, in which each alias stands for one index throughout. */
     public interface Reader {
@@ -109,10 +110,12 @@ public final class DocumentClient {
     /** One attempt at a request, by one state. */
     private final class Attempt implements Reader {
         private final ClusterState state;
+        private final ToLongFunction<String> terms;
         private @Nullable CompletableFuture<Done> applied;
 
         Attempt(ClusterState state) {
             this.state = state;
+            this.terms = access.terms.in(state);
         }
 
         @Override
@@ -125,7 +128,7 @@ public final class DocumentClient {
                     .thenApply(asked -> indexOf(state, asked))
                     .thenCompose(index -> inScope.apply(Names.presentScope(state, index))
                             .thenCompose(found -> found.indexExists()
-                                    ? completedFuture(new Got(index, found.document()))
+                                    ? completedFuture(new Got(index, terms.applyAsLong(index), found.document()))
                                     : explainAbsence(name, index)));
         }
 

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.PrimaryTerms;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -30,6 +31,7 @@ public final class Access {
     public final String node;
 
     public final Mappings mappings = new Mappings();
+    public final PrimaryTerms terms = new PrimaryTerms();
     public final NameResolver names;
 
     public final Tails tails;

@@ -8,6 +8,7 @@ import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.mapping.PrimaryTerms;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.http.Arrival;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +128,7 @@ final class ActionWriter {
 
     private CompletableFuture<List<Ack>> write(ClusterState state, Request request) {
         if (request.key() != null) {
-            return logKeyed(state, request, request.key()).thenCompose(logged -> findOutcomes(request));
+            return logKeyed(state, request, request.key()).thenCompose(logged -> findOutcomes(state, request));
         }
         List<Item> deletes = idleDeletes(request.items());
         return refuseWithoutIndex(state, deletes, request)
@@ -134,13 +136,20 @@ final class ActionWriter {
                         request.items(),
                         () -> request.deadlineNs() - loop.nowNs() > LEAST_TIME_FOR_PART.toNanos(),
                         part -> logOwn(request.with(part))))
-                .thenCompose(logged -> findOutcomes(request))
+                .thenCompose(logged -> findOutcomes(state, request))
                 .thenCompose(acks -> explainAbsence(deletes).thenApply(done -> acks));
     }
 
-    private CompletableFuture<List<Ack>> findOutcomes(Request request) {
+    private CompletableFuture<List<Ack>> findOutcomes(ClusterState state, Request request) {
         List<Item> items =
                 request.items().stream().filter(item -> item.ack != null).toList();
+        ToLongFunction<String> terms = documents.access.terms.in(state);
+        for (Item item : items) {
+            // A writer may have told of an alias that this state lacks.
+            item.term = item.index.equals(item.action.name())
+                    ? terms.applyAsLong(item.index)
+                    : PrimaryTerms.own(item.index);
+        }
         List<Ack> acks = items.stream().map(item -> requireNonNull(item.ack)).toList();
         List<SourceFilter> sources = items.stream().anyMatch(item -> item.action.source() != null)
                 ? items.stream()

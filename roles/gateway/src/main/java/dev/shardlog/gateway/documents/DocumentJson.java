@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.client.api.ApiJson;
-import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.gateway.http.Replies;
@@ -110,10 +109,10 @@ final class DocumentJson {
                 .writeNumberProperty("successful", noop ? 0 : 1)
                 .writeNumberProperty("failed", 0)
                 .writeEndObject();
-        putSeqNo(outcome.seqNo(), out);
+        putSeqNo(outcome.seqNo(), item.term, out);
         if (item.action.source() != null) {
             out.writeObjectPropertyStart("get");
-            putSeqNo(outcome.seqNo(), out);
+            putSeqNo(outcome.seqNo(), item.term, out);
             out.writeBooleanProperty("found", true);
             if (outcome.detail().length > 0) {
                 putSource(outcome.detail(), out);
@@ -135,7 +134,7 @@ final class DocumentJson {
         out.writeStringProperty("_index", got.index()).writeStringProperty("_id", id);
         if (document != null) {
             out.writeNumberProperty("_version", document.version());
-            putSeqNo(document.seqNo(), out);
+            putSeqNo(document.seqNo(), got.term(), out);
         }
         out.writeBooleanProperty("found", document != null);
         if (document != null && source != null) {
@@ -143,8 +142,8 @@ final class DocumentJson {
         }
     }
 
-    private static void putSeqNo(long seqNo, JsonGenerator out) {
-        out.writeNumberProperty("_seq_no", seqNo).writeNumberProperty("_primary_term", Conditions.PRIMARY_TERM);
+    private static void putSeqNo(long seqNo, long term, JsonGenerator out) {
+        out.writeNumberProperty("_seq_no", seqNo).writeNumberProperty("_primary_term", term);
     }
 
     private static void putSource(byte[] source, JsonGenerator out) {

@@ -19,6 +19,9 @@ final class Item {
     /** The name that was given, until it is known which index that stands for. */
     String index;
 
+    /** The primary term of that index, once the write is logged. */
+    long term;
+
     @Nullable
     String id;
 

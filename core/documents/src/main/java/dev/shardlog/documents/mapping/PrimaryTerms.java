@@ -1,0 +1,60 @@
+package dev.shardlog.documents.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.protocol.Aliases;
+import dev.shardlog.runtime.Bytes;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * The {@code _primary_term} that goes with a {@code _seq_no}. Positions are never reused, so within one index a seq_no needs no term.
+ * But an alias can move to an index that has the document in another shard. So an index that takes or took an alias's writes answers
+ * with a term of its own, which no other index accepts. It lives on a loop.
+ */
+public final class PrimaryTerms {
+    /** That of every other index. All accept it, since it was the only one up to 0.4.0. */
+    public static final long PLAIN = 1;
+
+    private static final int LEAST_OWN = 1 << 30;
+
+    private final AliasHistory history = new AliasHistory();
+    private long version = -1;
+    private ToLongFunction<String> terms = index -> PLAIN;
+
+    /** It rests on the name alone, so every replica judges a condition alike, whichever state it has. */
+    public static boolean accepts(String index, long term) {
+        return term == PLAIN || term == own(index);
+    }
+
+    /** Of an index's two terms, the one to name in a conflict with this one. */
+    public static long toCompare(String index, long term) {
+        return term < LEAST_OWN ? PLAIN : own(index);
+    }
+
+    /** It fits an int, and is no number that a program would guess. */
+    public static long own(String index) {
+        byte[] name = index.getBytes(UTF_8);
+        return LEAST_OWN | (Bytes.crc32c(name, 0, name.length) >>> 2);
+    }
+
+    /** What each index answers with, by this state or a later one. Any thread may use the result. */
+    public ToLongFunction<String> in(ClusterState state) {
+        if (state.isCreated() && AliasHistory.hasChangedSince(state, version)) {
+            Set<String> aliased = new HashSet<>();
+            history.of(state)
+                    .byName()
+                    .forEach((name, alias) -> Stream.concat(
+                                    Stream.ofNullable(alias.index()),
+                                    alias.former().stream().map(Aliases.Former::index))
+                            .filter(index -> index != null && !index.equals(name))
+                            .forEach(aliased::add));
+            version = state.version();
+            terms = index -> aliased.contains(index) ? own(index) : PLAIN;
+        }
+        return terms;
+    }
+}
