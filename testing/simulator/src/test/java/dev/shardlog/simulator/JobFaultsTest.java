@@ -104,9 +104,10 @@ class JobFaultsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"shop,409", "*,409", "v1,200"})
+    @CsvSource({"shop,409", "*,409", "view,409", "v*,409", "v1,200"})
     void aDeletionByQueryThatTheSwapLeavesBehindSaysSo(String name, int status) {
         JobScene scene = aliased(2);
+        scene.ask("PUT /v1/_alias/view", "{'is_write_index':false}");
         scene.ask("POST /shop/_refresh", "");
         Wires.Rule slow = scene.world
                 .wires()

@@ -42,9 +42,13 @@ final class JobScene {
     /** The time of day, well clear of the writes before and after. */
     String now() {
         world.runFor(Duration.ofMillis(300));
-        Instant now = Instant.EPOCH.plus(http.node.wallMicros(), ChronoUnit.MICROS);
+        String now = instant();
         world.runFor(Duration.ofMillis(300));
-        return now.toString();
+        return now;
+    }
+
+    String instant() {
+        return Instant.EPOCH.plus(http.node.wallMicros(), ChronoUnit.MICROS).toString();
     }
 
     JsonNode ask(String route, String body) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.protocol.Write;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -21,6 +22,32 @@ class ReindexSwapTest {
     private void reindex() {
         scene.ask("PUT /_log/jobs/v2", "{'reindex':'shop'}");
         scene.awaitDone("v2");
+    }
+
+    @Test
+    void everyAliasOfTheOldIndexMoves() {
+        scene.ask("PUT /other", "");
+        scene.ask("PUT /v1/_alias/feed", "");
+        scene.ask("PUT /v1/_alias/reading", "{'is_write_index':false}");
+        scene.ask("PUT /v1,other/_alias/all", "");
+        scene.ask("PUT /v1/_alias/both", "");
+        scene.ask("PUT /v2/_alias/both", "{'is_write_index':true}");
+        scene.startFeed("feed");
+        scene.awaitRequests(5);
+
+        reindex();
+        scene.awaitRequests(5);
+        Map<String, Long> ledger = scene.stopFeed();
+
+        scene.ask("POST /_refresh", "");
+        for (String alias : List.of("shop", "feed", "reading", "all", "both")) {
+            assertThat(scene.found(alias)).as(alias).isEqualTo(ledger);
+        }
+        JsonNode aliases = scene.ask("GET /_alias", "");
+        assertThat(aliases.at("/v1/aliases")).isEmpty();
+        assertThat(aliases.at("/other/aliases").propertyNames()).containsExactly("all");
+        assertThat(aliases.at("/v2/aliases/reading/is_write_index")).hasToString("false");
+        assertThat(aliases.at("/v2/aliases/both/is_write_index")).hasToString("true");
     }
 
     private static String ifStill(JsonNode read) {

@@ -12,11 +12,13 @@ import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.recovery.Declarations;
+import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -127,6 +129,33 @@ class RestoreTest {
         Map<String, Long> ledger = scene.feedFor("shop", 5);
         bases.forEach(base -> scene.cluster.bucket().lose(base.manifest()));
         scene.restoreAndCheck("shop", scene.now(), "copy", ledger);
+    }
+
+    @Test
+    void writesThatAreStampedButNotYetDurableBelongToTheInstant() {
+        JobScene scene = new JobScene(8, Duration.ofHours(1));
+        Map<String, Long> ledger = scene.feedFor("shop", 2);
+        Wires.Rule slow = scene.world
+                .wires()
+                .hold(message -> message.answer() && message.from().startsWith("broker-"));
+        CompletableFuture<Http.Answer> written = new CompletableFuture<>();
+        scene.http.sendTo("indexer-1", "PUT /shop/_doc/late", "{\"stock\":7}", null, written::complete);
+        ledger.put("late", 7L);
+        scene.world.runFor(Duration.ofMillis(100));
+
+        CompletableFuture<Http.Answer> ordered = new CompletableFuture<>();
+        String order = restoring("shop", scene.instant()).replace('\'', '"');
+        scene.http.sendTo("indexer-2", "PUT /_log/jobs/copy", order, null, ordered::complete);
+        scene.world.runFor(Duration.ofMillis(100));
+        assertThat(written).isNotDone();
+        slow.lift();
+
+        assertThat(scene.world.await(ordered).status()).isEqualTo(200);
+        scene.awaitDone("copy");
+        scene.ask("PUT /_log/jobs/again", order);
+        scene.awaitDone("again");
+        assertThat(scene.found("again")).isEqualTo(ledger);
+        assertThat(scene.found("copy")).as("the first restore").isEqualTo(ledger);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.shardlog.documents.mapping;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
@@ -92,12 +93,19 @@ public final class NameChange {
         targets(alias).put(target.index(), target);
     }
 
-    /** Moves an alias of one index to a copy of it. The rest of a request that is logged in part goes there too. */
-    public void swapToCopy(String alias, String copy) {
-        Names.Target old = Names.of(state, alias).targets().getFirst();
-        removeAlias(alias, old.index());
-        addAlias(alias, new Names.Target(copy, old.writable()));
-        copied.add(alias);
+    /** Moves every alias of an index to a copy of it. The rest of a request that is logged in part goes there too. */
+    public void swapToCopy(String index, String copy) {
+        for (String alias : aliasesBefore(index)) {
+            boolean writes =
+                    index.equals(Names.writeIndex(alias, Names.of(state, alias).targets()));
+            Names.Target old = requireNonNull(targets(alias).remove(index));
+            if (writes || !hasAlias(copy, alias)) {
+                addAlias(alias, new Names.Target(copy, old.writable()));
+            }
+            if (writes) {
+                copied.add(alias);
+            }
+        }
     }
 
     /** Makes another command part of this change. */

@@ -173,16 +173,22 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
         private Done requireNoneLeftBehind(ClusterState state) {
             Aliases aliases = new AliasHistory().of(state);
             for (String index : searched) {
-                if (aliases.byName().keySet().stream()
-                        .anyMatch(alias -> aliases.wasCopied(alias, index)
-                                && (hasNamedThrough(alias, index)
-                                        || !Names.indexes(state, request.indexes())
-                                                .contains(index)))) {
+                if (aliases.byName().keySet().stream().anyMatch(alias -> aliases.wasCopied(alias, index))
+                        && hasLeft(index, aliases, state)) {
                     throw Failure.conflict("a reindex has moved the alias away from [" + index
                             + "] meanwhile, so its new index may lack these writes; send the request again");
                 }
             }
             return Done.DONE;
+        }
+
+        /** Whether the request, or an alias by which it found this index, stands for it no more. */
+        private boolean hasLeft(String index, Aliases aliases, ClusterState state) {
+            return !Names.indexes(state, request.indexes()).contains(index)
+                    || aliases.byName().keySet().stream()
+                            .filter(alias -> hasNamedThrough(alias, index))
+                            .anyMatch(alias -> aliases.wasCopied(alias, index)
+                                    || !Names.indexes(state, alias).contains(index));
         }
 
         /** A pattern may match the old index as well as its alias. */

@@ -171,7 +171,7 @@ final class JobPlanner {
         }
         for (Job other : Job.all(state).values()) {
             if (!other.hasEnded()
-                    && (alias.equals(other.order().alias())
+                    && ((other.order().alias() != null && other.order().source().equals(source))
                             || other.order().target().equals(source))) {
                 throw Failure.conflict("the job that fills [" + other.name() + "] has to end first");
             }

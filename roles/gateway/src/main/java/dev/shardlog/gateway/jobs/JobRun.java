@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.NameChange;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.query.names.IndexClient;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -102,7 +103,7 @@ final class JobRun {
     private CompletableFuture<?> work() {
         return new FirstCopy(this, writer)
                 .run()
-                .thenCompose(all -> order.alias() == null ? finishRestore() : followAndSwap(order.alias()));
+                .thenCompose(all -> order.alias() == null ? finishRestore() : followAndSwap());
     }
 
     private CompletableFuture<Done> finishRestore() {
@@ -110,7 +111,7 @@ final class JobRun {
                 .thenCompose(searchable -> end(change -> {}, positions -> Done.now()));
     }
 
-    private CompletableFuture<Done> followAndSwap(String alias) {
+    private CompletableFuture<Done> followAndSwap() {
         Follower follower = new Follower(this, writer);
         return around.repeat(() -> {
             long startNs = around.loop().nowNs();
@@ -121,14 +122,14 @@ final class JobRun {
                 return persist(() -> around.refresh(name))
                         .thenCompose(warm -> persist(around::tails))
                         .thenCompose(follower::reach)
-                        .thenCompose(near -> swap(alias, follower));
+                        .thenCompose(near -> swap(follower));
             });
         });
     }
 
     /** Returns whether it has to be tried again. A search of the alias must find afterwards all that it could before. */
-    private CompletableFuture<Boolean> swap(String alias, Follower follower) {
-        Consumer<NameChange> plan = change -> change.swapToCopy(alias, name);
+    private CompletableFuture<Boolean> swap(Follower follower) {
+        Consumer<NameChange> plan = change -> change.swapToCopy(Names.nameOf(order.source()), name);
         IndexClient.HeldStep lastRound = positions -> around.loop()
                 .within(
                         LONGEST_HOLD,

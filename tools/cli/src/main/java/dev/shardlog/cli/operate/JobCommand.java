@@ -66,7 +66,8 @@ public abstract class JobCommand extends CliCommand {
         @Override
         protected void run(PrintWriter out) throws IOException, InterruptedException {
             JobView job = watch(out, api -> api.reindex(alias, target));
-            out.println(alias + " stands for " + target + " now. " + job.source() + " stays until you delete it.");
+            out.println(alias + " stands for " + target + " now. " + job.source()
+                    + " has no alias, and stays until you delete it.");
         }
     }
 
