@@ -74,6 +74,11 @@ public interface Metadata {
         });
     }
 
+    /** The latest {@linkplain ArchiveState#debt debt} that this node's disk would tell a recovery of. One that keeps no notes waits for none. */
+    default long debtOnDisk() {
+        return Long.MAX_VALUE;
+    }
+
     /** Whether a leader has answered lately. A hint only. */
     boolean reachable();
 

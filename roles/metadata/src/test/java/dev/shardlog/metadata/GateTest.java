@@ -383,15 +383,15 @@ final class GateTest {
         Rig rig = Rig.running(19, 1);
         SimNode node = rig.world.start("node");
         MetadataClient client = rig.client(node);
-        assertThat(SeenVersion.keep(node, client, node.disk(), debt -> {})).isEqualTo(Seen.NOTHING);
+        assertThat(SeenVersion.keep(node, client, node.disk())).isEqualTo(Seen.NOTHING);
         rig.write(client, 0, 10);
         rig.runMillis(100);
         node.kill();
         node.disk().losePower();
-        assertThat(SeenVersion.keep(node, client, node.disk(), debt -> {})).isEqualTo(client.seen());
+        assertThat(SeenVersion.keep(node, client, node.disk())).isEqualTo(client.seen());
 
         node.disk().flipBit(SeenVersion.FILE, 5);
-        assertThat(SeenVersion.keep(node, client, node.disk(), debt -> {})).isEqualTo(Seen.NOTHING);
+        assertThat(SeenVersion.keep(node, client, node.disk())).isEqualTo(Seen.NOTHING);
     }
 
     @Test

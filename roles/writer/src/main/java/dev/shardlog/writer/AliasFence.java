@@ -8,6 +8,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Holds;
+import dev.shardlog.documents.mapping.RecoveredNames;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Append;
@@ -55,6 +56,7 @@ final class AliasFence {
     private final Set<String> held = new HashSet<>();
 
     private long version;
+    private boolean holdsAll;
     private Aliases aliases = Aliases.NONE;
     private NavigableMap<String, Aliases.Alias> sorted = new TreeMap<>();
 
@@ -82,6 +84,7 @@ final class AliasFence {
         drops.follow(state);
         creator.follow(state);
         version = state.version();
+        holdsAll = RecoveredNames.holdWrites(state);
         heldUntil.values().removeIf(until -> until <= version);
         held.clear();
         held.addAll(heldUntil.keySet());
@@ -106,7 +109,8 @@ final class AliasFence {
         if (basis.aliases() < aliases.version()) {
             return Verdict.STALE;
         }
-        boolean waits = basis.pending().overlaps(held)
+        boolean waits = holdsAll
+                || basis.pending().overlaps(held)
                 || (!held.isEmpty() && entry.writesTo(held::contains))
                 || (!drops.isEmpty() && entry.writesTo(name -> !drops.stage(name, log)))
                 || !creator.admits(log, entry);

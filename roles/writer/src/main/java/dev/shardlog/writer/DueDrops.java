@@ -1,5 +1,6 @@
 package dev.shardlog.writer;
 
+import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Stored;
@@ -24,8 +25,8 @@ import java.util.concurrent.Future;
  * Logs the drops of the names that are being deleted. A write that was logged ahead of its shard's drop would be deleted with the old
  * generation, so the drop is staged before the first such write, or else when a gateway asks for it.
  *
- * <p>No drop is staged until its deletion is archived or owed. A recovery that lacked it would take the name for a generation that
- * the log has ended.
+ * <p>No drop is staged until its deletion is archived, or this node's disk has the debt. A recovery that knew of neither would
+ * take the name for a generation that the log has ended.
  */
 final class DueDrops {
     /** How many drops one request may stage or make. Its sender asks again. */
@@ -87,7 +88,10 @@ final class DueDrops {
     /** If not, it sees to that. */
     private boolean isRecoverable(long version) {
         archivals.values().removeIf(CompletableFuture::isCompletedExceptionally);
-        return archivals.computeIfAbsent(version, archive::archivedOrOwed).state() == Future.State.SUCCESS;
+        return archivals.computeIfAbsent(version, archive::archivedOrOwed).state() == Future.State.SUCCESS
+                && (!ArchiveState.isInDebt(metadata.state())
+                        || ArchiveState.of(metadata.state()).covers(version)
+                        || metadata.debtOnDisk() >= version);
     }
 
     private final class Deletion {

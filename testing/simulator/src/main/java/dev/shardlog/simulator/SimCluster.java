@@ -240,8 +240,8 @@ public final class SimCluster {
         metadata.testifyAs(name, seenVersions.getOrDefault(name, Seen.NOTHING));
         metadata.onChange(() -> seenVersions.put(name, metadata.seen()));
         metadata.onChange(() -> lastStates.put(name, metadata.state()));
-        DebtWitness witness = new DebtWitness(node, metadata, name);
-        metadata.onChange(() -> witness.synced(ArchiveState.debt(metadata.state())));
+        var _ = new DebtWitness(node, metadata, name);
+        metadata.onChange(() -> metadata.setDebtOnDisk(ArchiveState.debt(metadata.state())));
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
         heaps.put(name, parts.heap);
         switch (role) {

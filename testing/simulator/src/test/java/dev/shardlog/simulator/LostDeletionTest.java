@@ -9,7 +9,6 @@ import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.ReleaseNames;
 import dev.shardlog.recovery.Declarations;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Test;
 /** The metadata is lost with a deletion that the archive lacks, and the indexer is slow to return. */
 @Tag("slow")
 final class LostDeletionTest {
+    private static final String APPEND = "POST /products/_append";
     private static final List<String> IDS =
             IntStream.range(0, 8).mapToObj(n -> "p" + n).toList();
 
@@ -30,13 +30,12 @@ final class LostDeletionTest {
     private final Http shop = new Http(scene.cluster, "shop");
 
     @Test
-    void oneThatWasCutShortTakesNoLaterWrite() {
+    void aDeletionThatWasCutShortTakesNoLaterWrite() {
         cutShortAndWriteAgain(500, NO_LOSS);
     }
 
     @Test
-    @KnownBug(id = "loss-80", failsWith = "the writes after the recovery")
-    void oneThatWasCutShortOnADebtTakesNoLaterWrite() {
+    void aDeletionThatWasCutShortOnADebtTakesNoLaterWrite() {
         cutShortAndWriteAgain(2000, ANY_LOSS);
     }
 
@@ -53,21 +52,28 @@ final class LostDeletionTest {
         recoverWithoutIndexer(stalled, declared);
         cut.lift();
 
-        appendAll();
+        CompletableFuture<Http.Answer> appended = new CompletableFuture<>();
+        shop.persist(APPEND, allWrites(), appended::complete);
+        scene.runMillis(20_000);
+        boolean waited = !appended.isDone();
         scene.cluster.node("indexer-1").resume();
+        assertThat(scene.world.await(appended).status()).isEqualTo(200);
         scene.runMillis(10_000);
 
         assertThat(found()).as("the writes after the recovery").containsExactlyInAnyOrderElementsOf(IDS);
+        assertThat(waited).as("whether they waited for the indexer").isEqualTo(declared.acceptsLoss());
     }
 
     @Test
-    void oneWhoseLossWasAcceptedDoesNotSpoilTheNext() {
+    void aDeletionWhoseLossWasAcceptedDoesNotSpoilTheNext() {
         SimBucket.Rule stalled = createAndStallArchive();
         shop.await("DELETE /products", "");
+        shop.await(APPEND, allWrites());
         scene.runMillis(2000);
         recoverWithoutIndexer(stalled, ANY_LOSS);
 
-        appendAll();
+        shop.sendTo("writer-1", APPEND, allWrites(), null, heldOrLogged -> {});
+        scene.runMillis(20_000);
         CompletableFuture<Http.Answer> deletion = new CompletableFuture<>();
         shop.sendTo("writer-1", "DELETE /products", "", null, deletion::complete);
         scene.runMillis(1000);
@@ -93,14 +99,14 @@ final class LostDeletionTest {
         scene.cluster.node("indexer-1").pause();
     }
 
-    private void appendAll() {
+    private String allWrites() {
         String request = "{'producer':'%s','sequence':1,'writes':[%s]}"
                 .formatted(
                         shop.await("POST /_log/producers", "").get("producer").asString(),
                         IDS.stream()
                                 .map(id -> "{'op':'upsert','id':'" + id + "','doc':{}}")
                                 .collect(joining(",")));
-        shop.await("POST /products/_append", request.replace('\'', '"'));
+        return request.replace('\'', '"');
     }
 
     private List<String> found() {

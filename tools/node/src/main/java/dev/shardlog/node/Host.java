@@ -94,10 +94,10 @@ public final class Host {
                 metadata.onChange(() -> node.credentials()
                         .zone()
                         .compress(Economy.compresses(metadata().state())));
-                DebtWitness witness = new DebtWitness(loop, metadata, name);
+                var _ = new DebtWitness(loop, metadata, name);
                 SeenEnds.keep(loop, metadata, node.data().top());
                 metadata.testifyAs(
-                        name, SeenVersion.keep(loop, metadata, node.data().top(), witness::synced));
+                        name, SeenVersion.keep(loop, metadata, node.data().top()));
             }
         }
         return metadata;

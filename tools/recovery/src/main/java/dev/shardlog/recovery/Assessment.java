@@ -88,6 +88,20 @@ record Assessment(
         return Set.copyOf(all ? state.shardNumbers() : givenUpShards());
     }
 
+    /** Whether the log may have a drop that the state knows nothing of. One that was logged on a debt lies on brokers. */
+    boolean mayLackDeletion() {
+        boolean brokersRemain =
+                !nodes(name -> roles.get(name) == Role.BROKER && hasDisk(name)).isEmpty();
+        boolean writersRemain = nodes(name -> roles.get(name) == Role.WRITER && !wasLost(name) && !hasNotes(name))
+                .isEmpty();
+        return !archived || left || (brokersRemain && (!witnessesOfLostDebt().isEmpty() || (!last && !writersRemain)));
+    }
+
+    private boolean hasNotes(String name) {
+        NodeReport.Stored disk = reportOf(name).disk();
+        return disk != null && disk.seen().version() > 0;
+    }
+
     /**
      * An old copy of a broker's disk looks like that of a broker which was down, and the lost metadata may have been the only witness.
      * So an operator who accepts a loss gets a gap, unless the metadata is whole.

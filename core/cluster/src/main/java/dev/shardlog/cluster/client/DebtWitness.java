@@ -17,7 +17,6 @@ public final class DebtWitness {
     private final Metadata metadata;
     private final String name;
     private final ArchiveWaits waits;
-    private long debtOnDisk;
     private boolean busy;
 
     public DebtWitness(Loop loop, Metadata metadata, String name) {
@@ -26,11 +25,6 @@ public final class DebtWitness {
         this.name = name;
         this.waits = new ArchiveWaits(loop, metadata);
         metadata.onChange(this::advance);
-    }
-
-    /** Call it once the node's {@link SeenVersion} with this debt is synced. */
-    public void synced(long debt) {
-        debtOnDisk = debt;
     }
 
     private void advance() {
@@ -48,7 +42,7 @@ public final class DebtWitness {
 
     private CompletableFuture<Done> stepFor(String added) {
         long joinedAt = AddedBrokers.joinedAt(metadata.state(), added);
-        return debtOnDisk < joinedAt
+        return metadata.debtOnDisk() < joinedAt
                 ? waits.archivedOrOwed(joinedAt)
                 : metadata.commit(AddedBrokers.noted(added, name)).thenApply(noted -> Done.DONE);
     }

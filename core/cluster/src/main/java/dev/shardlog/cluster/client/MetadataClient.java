@@ -76,6 +76,8 @@ public final class MetadataClient implements Metadata {
     private final ConfirmedReads reads;
     private final @Nullable MetadataClient sibling;
     private volatile @Nullable Address relay;
+
+    private long debtOnDisk = Long.MAX_VALUE;
     private long avoidsRelayUntilNs;
     private String name = "";
 
@@ -242,6 +244,15 @@ public final class MetadataClient implements Metadata {
         }
         syncRound.request();
         return loop.within(timings.metadataCall(), "reading the metadata", round);
+    }
+
+    @Override
+    public long debtOnDisk() {
+        return debtOnDisk;
+    }
+
+    public void setDebtOnDisk(long debt) {
+        debtOnDisk = debt;
     }
 
     @Override

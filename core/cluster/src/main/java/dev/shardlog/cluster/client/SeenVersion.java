@@ -12,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 
 /**
  * Keeps the newest version of the metadata that a node has seen, so that its next run takes no
@@ -36,25 +35,24 @@ public final class SeenVersion {
     private final MetadataClient metadata;
     private final Disk disk;
     private final Worker worker;
-    private final LongConsumer debtSynced;
     private Seen stored;
     private long latestDebt;
     private boolean busy;
 
-    private SeenVersion(Loop loop, MetadataClient metadata, Disk disk, Seen stored, LongConsumer debtSynced) {
-        this.debtSynced = debtSynced;
+    private SeenVersion(Loop loop, MetadataClient metadata, Disk disk, Seen stored) {
         this.loop = loop;
         this.metadata = metadata;
         this.disk = disk;
         this.worker = loop.worker("seen-version");
         this.stored = stored;
         this.latestDebt = readDebt(disk);
+        metadata.setDebtOnDisk(0);
     }
 
-    /** Keeps the file up to date from now on, and tells which debt it has. Returns what earlier runs left in it. */
-    public static Seen keep(Loop loop, MetadataClient metadata, Disk disk, LongConsumer debtSynced) {
+    /** Keeps the file up to date from now on, and tells the client which debt it has. Returns what earlier runs left in it. */
+    public static Seen keep(Loop loop, MetadataClient metadata, Disk disk) {
         Seen earlier = read(disk);
-        metadata.onChange(new SeenVersion(loop, metadata, disk, earlier, debtSynced)::update);
+        metadata.onChange(new SeenVersion(loop, metadata, disk, earlier)::update);
         return earlier;
     }
 
@@ -110,7 +108,7 @@ public final class SeenVersion {
         loop.after(
                 worker.run(() -> write(seen, debt, archived, isNew)).thenRun(() -> {
                     stored = seen;
-                    debtSynced.accept(debt);
+                    metadata.setDebtOnDisk(debt);
                 }),
                 () -> loop.schedule(metadata.members().size() == 1 ? GAP_FOR_LONE_MEMBER : GAP, () -> {
                     busy = false;

@@ -1,14 +1,19 @@
 package dev.shardlog.query.names;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Creations;
+import dev.shardlog.documents.mapping.RecoveredNames;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Done;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** Records that the metadata {@linkplain Creations#areComplete has every index}, after an upgrade or a time without room. It lives on a loop. */
+/**
+ * Records that the metadata {@linkplain Creations#areComplete has every index}, after an upgrade or a time without room.
+ * It does the same for {@linkplain RecoveredNames#holdWrites deletions}, after a recovery. It lives on a loop.
+ */
 public final class CreationCheck {
     private static final Duration PATROL = Duration.ofSeconds(1);
 
@@ -29,9 +34,16 @@ public final class CreationCheck {
 
     private void patrol() {
         ClusterState state = access.metadata.state();
-        if (running.isDone() && !Creations.areComplete(state) && Creations.mayComplete(state)) {
-            running =
-                    documents.awaitApplied().thenCompose(applied -> access.metadata.commit(Creations.complete(state)));
+        if (RecoveredNames.holdWrites(state)) {
+            commitOnceApplied(RecoveredNames.release());
+        } else if (!Creations.areComplete(state) && Creations.mayComplete(state)) {
+            commitOnceApplied(Creations.complete(state));
+        }
+    }
+
+    private void commitOnceApplied(Command command) {
+        if (running.isDone()) {
+            running = documents.awaitApplied().thenCompose(applied -> access.metadata.commit(command));
             access.loop.detach(running);
         }
     }

@@ -16,6 +16,7 @@ import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.cluster.status.Losses;
+import dev.shardlog.documents.mapping.RecoveredNames;
 import dev.shardlog.gateway.calls.Survey;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
 import dev.shardlog.log.Segment;
@@ -61,7 +62,7 @@ final class Diagnosis {
         Set<String> full = state.backends().keySet().stream()
                 .filter(backend -> room(backend).refusesWrites())
                 .collect(Collectors.toSet());
-        List<Integer> unwritable = shardsWhere(shard -> !takesWrites(shard, full));
+        List<Integer> unwritable = shardsWhere(shard -> !takesWrites(shard, full) || RecoveredNames.holdWrites(state));
         List<Integer> unsearchable = shardsWhere(shard -> !answersQueries(shard));
         List<NodeView> nodes = nodes();
         Map<String, Integer> backends = new TreeMap<>();
@@ -160,6 +161,9 @@ final class Diagnosis {
                                         .map(Member::name)
                                         .toList())));
         reasons.addAll(Losses.of(state));
+        if (RecoveredNames.holdWrites(state)) {
+            reasons.add("writes wait until the indexers have caught up, since the recovery may have lost a deletion");
+        }
         reasons.addAll(archiveTrouble());
         reasons.addAll(exposure());
         List<Integer> away = shardsWhere(this::hasFallenBack);
