@@ -144,6 +144,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Moves in the simulator](readings/moves.md) | Addresses that change hands, and changes of members beside a bad disk |
 | [Waits under faults](waits-under-faults.md) | The worst day and catching up, on real processes |
 | [Long runs](soak.md) | Hours of faults on real processes, a million seeds, true power loss, overload and damage |
+| [Removed guards](removed-guards.md) | How many seeds fail without each guard, and which removals no seed notices |
 | [A review of the design](review.md) | What was written twice, what nothing used, and what was left |
 | [Second readings](readings) | Each protocol was read line by line by someone who had not written it |
 | [Simulating everything](simulating-everything.md) | Gateways and indexers run in the simulator, and faults are aimed until a missing guard shows |

@@ -45,7 +45,7 @@ With all the new faults in and every seed passing, each guard was taken out in t
 
 A second deletion by one request showed in none of 40 seeds while requests that got 404 counted as deletions, and in 12 of 100 without them.
 
-Four guards are still not noticed: [the manual](../docs/internals/testing.md#the-checks-can-fail) has all counts. Holding links during a replacement was meant to reach
+Four guards are still not noticed: [another entry](removed-guards.md) has all counts. Holding links during a replacement was meant to reach
 the link to departed brokers, and did not. The counts are of 662ae4f. Those for sessions, unknown outcomes, writes by old aliases, the outsized number and the clock with
 indexers also have the larger producer tables and the stricter count of deletions that followed it.
 
