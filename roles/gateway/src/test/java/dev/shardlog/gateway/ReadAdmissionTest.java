@@ -63,7 +63,7 @@ class ReadAdmissionTest {
     }
 
     @Test
-    void itCallsItselfBusyLongBeforeItRefuses() {
+    void aGatewayCallsItselfBusyLongBeforeItRefusesReads() {
         send("shop", 600);
         node.execute(this::turn);
         world.runFor(Duration.ofSeconds(1));

@@ -22,7 +22,7 @@ class RecoverablePointTest {
     }
 
     @Test
-    void itGrowsUntilASnapshotHasTheWrites() {
+    void theRecoverableAgeGrowsUntilASnapshotHasTheWrites() {
         assertThat(ageAfter(Duration.ofSeconds(20))).isLessThan(2000);
         var refusal = scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
         scene.feedFor("shop", 2);

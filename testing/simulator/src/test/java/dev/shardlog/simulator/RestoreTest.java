@@ -183,7 +183,7 @@ class RestoreTest {
     }
 
     @Test
-    void itWorksAfterARecoveryOfTheMetadata() {
+    void aRestoreWorksAfterARecoveryOfTheMetadata() {
         JobScene scene = new JobScene(6, Duration.ofHours(1));
         scene.feedFor("shop", 5);
         scene.world.runFor(Duration.ofMinutes(6));

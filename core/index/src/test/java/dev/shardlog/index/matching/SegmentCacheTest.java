@@ -21,7 +21,7 @@ class SegmentCacheTest {
     }
 
     @Test
-    void itStaysWithinItsBoundAndKeepsWhatIsInUse() throws IOException {
+    void theCacheStaysWithinItsBoundAndKeepsWhatIsInUse() throws IOException {
         try (OneSegment one = new OneSegment(1);
                 View view = one.columns.acquire()) {
             for (int i = 0; i < 100; i++) {
