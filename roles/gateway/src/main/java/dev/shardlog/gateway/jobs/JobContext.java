@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.gateway.calls.ClusterCalls;
+import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.query.names.IndexClient;
 import dev.shardlog.query.reads.DocumentClient;
@@ -18,6 +19,7 @@ import dev.shardlog.runtime.Offload;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,6 +39,7 @@ record JobContext(
         IndexClient indexes,
         Offload offload) {
     private static final Duration READ_WAIT = Duration.ofSeconds(1);
+    private static final Duration WRITERS_TIMEOUT = Duration.ofSeconds(2);
 
     ClusterState state() {
         return metadata.state();
@@ -45,6 +48,25 @@ record JobContext(
     /** Past every write that was acknowledged before the call. */
     CompletableFuture<long[]> tails() {
         return documents.access.tailsOf(state().shardNumbers()).thenApply(JobContext::byShard);
+    }
+
+    /** Also past every write that had its timestamp before the call, but for those that a takeover has dropped. */
+    CompletableFuture<long[]> settledTails() {
+        Map<Integer, Long> stamped = new HashMap<>();
+        return documents.access.persist(() -> cluster.hold(
+                        HoldNames.NONE, state().routes().epochs(), loop.nowNs() + WRITERS_TIMEOUT.toNanos())
+                .thenCompose(next -> {
+                    next.forEach((shard, position) -> stamped.merge(shard, position, Math::min));
+                    return tails();
+                })
+                .thenApply(tails -> {
+                    stamped.forEach((shard, position) -> {
+                        if (tails[shard] < position) {
+                            throw Failure.retryable("shard " + shard + " has writes that are not durable yet");
+                        }
+                    });
+                    return tails;
+                }));
     }
 
     static long[] byShard(Map<Integer, Long> positions) {

@@ -64,7 +64,7 @@ final class JobPlanner {
             }
             var _ = create(new NameChange(state), index, atMicros, target);
             // The target's mapping has to have the fields that these writes add.
-            return around.tails()
+            return around.settledTails()
                     .thenCompose(tails -> around.documents().awaitApplied().thenApply(applied -> tails))
                     .thenCompose(tails -> new InstantFinder(around, atMicros)
                             .find(tails)
