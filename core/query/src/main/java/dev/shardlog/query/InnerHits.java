@@ -32,11 +32,14 @@ final class InnerHits {
         ObjectNode topHits = Json.object();
         for (JsonNode list : lists) {
             Json.scalar("name", list.path("name"));
-            topHits.putObject("list" + topHits.size())
+            ObjectNode options = topHits.putObject("list" + topHits.size())
                     .putObject("top_hits")
                     .put("track_scores", list.path("sort").toString().contains("\"_score\""))
                     .setAll((ObjectNode) list)
                     .remove(List.of("name", "ignore_unmapped"));
+            if (onlyCounts(list)) {
+                options.put("size", 1);
+            }
         }
         List<JsonNode> groups =
                 reply.at("/hits/hits").valueStream().map(this::groupOf).toList();
@@ -78,8 +81,14 @@ final class InnerHits {
         for (JsonNode hit : reply.at("/hits/hits")) {
             JsonNode bucket = groupOf(hit).isMissingNode() ? found.get("none") : buckets.get(groupOf(hit));
             for (int i = 0; i < lists.size(); i++) {
+                // A group has no bucket if its documents have changed between the two searches.
+                JsonNode list = bucket == null
+                        ? withoutHits(0)
+                        : onlyCounts(lists.get(i))
+                                ? withoutHits(bucket.get("doc_count").longValue())
+                                : bucket.get("list" + i);
                 hit.withObjectProperty("inner_hits")
-                        .set(lists.get(i).get("name").asString(), bucket == null ? emptied() : bucket.get("list" + i));
+                        .set(lists.get(i).get("name").asString(), list);
             }
         }
         return JsonReply.of(200, reply);
@@ -89,10 +98,14 @@ final class InnerHits {
         return hit.path("fields").path(field).path(0);
     }
 
-    /** For a group whose documents have changed between the two searches. */
-    private static JsonNode emptied() {
+    /** A {@code top_hits} cannot. */
+    private static boolean onlyCounts(JsonNode list) {
+        return Json.count(list, "size", 1) == 0;
+    }
+
+    private static JsonNode withoutHits(long total) {
         ObjectNode list = Json.object();
-        list.withObject("/hits/total").put("value", 0).put("relation", "eq");
+        list.withObject("/hits/total").put("value", total).put("relation", "eq");
         list.withObjectProperty("hits").putNull("max_score").putArray("hits");
         return list;
     }

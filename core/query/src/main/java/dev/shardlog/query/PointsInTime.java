@@ -56,6 +56,7 @@ public final class PointsInTime {
                                     request.search(),
                                     request.names(),
                                     request.suggestions(),
+                                    request.rescoring(),
                                     (reply, best) -> reply.put("pit_id", id))));
         });
     }

@@ -18,16 +18,26 @@ final class Ranking {
         SearchHit hit() {
             return part.best().get(place);
         }
+
+        /** Another hit of the same index. */
+        Ranked with(SearchHit other) {
+            return new Ranked(part.withHits(List.of(other)), 0);
+        }
     }
 
     private Ranking() {}
 
-    /** The search's first hits. One id in several indexes goes by their names. */
+    /** One id in several indexes goes by their names. */
+    static Comparator<Ranked> order(Search search) {
+        Comparator<Ranked> byHit = (one, other) -> search.page().compare(one.hit(), other.hit());
+        return byHit.thenComparing(
+                ranked -> search.scopes().get(ranked.part().scope()).index());
+    }
+
+    /** The search's first hits. */
     static List<Ranked> best(Search search, List<IndexerMessages.Part> parts) {
         // Each part is in order already, so only their next hits compete.
-        Comparator<Ranked> order = (one, other) -> search.page().compare(one.hit(), other.hit());
-        PriorityQueue<Ranked> heads = new PriorityQueue<>(order.thenComparing(
-                ranked -> search.scopes().get(ranked.part().scope()).index()));
+        PriorityQueue<Ranked> heads = new PriorityQueue<>(order(search));
         for (IndexerMessages.Part part : parts) {
             if (!part.best().isEmpty()) {
                 heads.add(new Ranked(part, 0));

@@ -45,7 +45,7 @@ public final class Scrolling {
 
     /** It drops a {@code timeout}, since a page that was cut short would skip hits. */
     private static JsonNode checked(ObjectNode search) {
-        Stream.of("search_after", "collapse", "pit")
+        Stream.of("search_after", "collapse", "rescore", "pit")
                 .filter(search::has)
                 .findFirst()
                 .ifPresent(name -> {
@@ -113,6 +113,7 @@ public final class Scrolling {
                     search.withPage(search.page().scrolled(before.after(), before.last())),
                     request.names(),
                     before.pages() == 0 ? request.suggestions() : null,
+                    null,
                     this::finish);
         }
 

@@ -36,6 +36,9 @@ record SearchReply(JsonReply reply, @Nullable Recount recount) {
         Search search = request.search();
         HitWriter hits = new HitWriter(caller.memory(), terms);
         List<Ranking.Ranked> best = Ranking.best(search, parts);
+        if (request.rescoring() != null) {
+            best = request.rescoring().apply(search, best, caller.memory());
+        }
         ObjectNode found = hits(request, parts, best, hits);
         json.set("hits", found);
         AggregationMerger merger = new AggregationMerger(caller.parameters().typedKeys(), hits, caller.memory());
@@ -70,11 +73,10 @@ record SearchReply(JsonReply reply, @Nullable Recount recount) {
         }
         boolean knowsBest =
                 page.isBestFirst() ? !best.isEmpty() : page.trackScores() && page.top() > 0 && total(parts) > 0;
-        hits.put(
-                "max_score",
-                knowsBest || search.scopes().isEmpty()
-                        ? parts.stream().map(IndexerMessages.Part::bestScore).reduce(0f, Math::max)
-                        : null);
+        float bestScore = request.rescoring() != null && knowsBest
+                ? best.getFirst().hit().score()
+                : parts.stream().map(IndexerMessages.Part::bestScore).reduce(0f, Math::max);
+        hits.put("max_score", knowsBest || search.scopes().isEmpty() ? Float.valueOf(bestScore) : null);
         ArrayNode list = hits.putArray("hits");
         best.stream()
                 .skip(page.from())

@@ -30,6 +30,7 @@ record SearchRequest(
         Search search,
         List<String> names,
         @Nullable Suggestions suggestions,
+        @Nullable Rescoring rescoring,
         BiConsumer<ObjectNode, List<Ranking.Ranked>> finish) {
     static final int MAX_BYTES = 4 << 20;
 
@@ -65,6 +66,7 @@ record SearchRequest(
             List<Mapping> mappings, JsonNode json, Paging page, long nowMillis, SearchMemory.Reservation memory) {
         AggregationParser parser = new AggregationParser(mappings, nowMillis);
         List<Aggregation> aggregations = parser.parse(json);
+        Rescoring rescoring = Rescoring.parse(json, page, aggregations);
         ObjectNode queries = SearchPlan.queriesOf(json, page, parser);
         if (json.has("suggest") && !json.has("query") && aggregations.isEmpty()) {
             // As in OpenSearch, one that only suggests finds nothing.
@@ -83,8 +85,9 @@ record SearchRequest(
                 nowMillis,
                 readers.stream().anyMatch(QueryParser::hasLeftUnread),
                 timeoutOf(json));
+        Search search = new Search(scopes, page, FetchOptions.parse(json, page), aggregations, plan);
         return new SearchRequest(
-                new Search(scopes, page, FetchOptions.parse(json, page), aggregations, plan),
+                rescoring == null ? search : rescoring.widen(search),
                 mappings.stream().map(Mapping::name).toList(),
                 json.has("suggest")
                         ? new Suggestions(
@@ -92,6 +95,7 @@ record SearchRequest(
                                 json.get("suggest"),
                                 FetchOptions.parse(json, page).source())
                         : null,
+                rescoring,
                 (reply, best) -> {});
     }
 

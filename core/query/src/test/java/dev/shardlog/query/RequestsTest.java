@@ -76,6 +76,8 @@ class RequestsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             {"settings": {"sort.field": "a", "blocks.write": true}}                 | value; the setting [blocks.write]
+            {"settings": {"knn": true}, "mappings": {"properties": {"a": {"type": "ip"}}}} | ; type [ip]
+            {"aliases": {}, "settings": {"knn": true}}                              | [create index]; the setting [knn]
             {"mappings": {"dynamic": "always"}}                                     | [dynamic]
             {"mappings": {"properties": {"a": {"type": "geo_point"}}}}              | [geo_point]
             {"mappings": {"properties": {"a": {"type": "text", "fielddata": true}}}} | [fielddata]

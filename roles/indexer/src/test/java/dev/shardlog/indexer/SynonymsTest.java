@@ -51,6 +51,29 @@ class SynonymsTest {
     }
 
     @Test
+    void anUnfinishedWordKeepsItsLongerSynonymsWhereNothingIsScored() {
+        change("'settee,green sofa'");
+
+        assertThat(rig.count("shop", "{\"match_bool_prefix\":{\"title\":\"settee\"}}"))
+                .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"match", "match_bool_prefix", "match_phrase", "match_phrase_prefix"})
+    void theWordsOfALongerSynonymAreHighlightedOnlyTogether(String kind) {
+        change("'settee,green sofa'");
+        rig.append(Write.upsert("shop", "1", "{\"title\":\"big settee or green big green sofa\"}"));
+        rig.refresh("shop");
+
+        String search = "{'query':{'" + kind + "':{'title':'big settee'}},'highlight':{'fields':{'title':{}}}}";
+
+        assertThat(rig.search("shop", search.replace('\'', '"'))
+                        .at("/hits/hits/0/highlight/title/0")
+                        .asString())
+                .isEqualTo("<em>big</em> <em>settee</em> or green <em>big</em> <em>green</em> <em>sofa</em>");
+    }
+
+    @Test
     void aListThatCannotBeReadLeavesTheOldOneInForce() {
         change("'couch,sofa'");
         assertThatThrownBy(() -> change("'a => b => c'")).hasMessageContaining("[synonyms] cannot be read");

@@ -31,13 +31,30 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
 
     /** Reads the {@code settings} and {@code mappings} of a new index. */
     public static Declaration ofNewIndex(JsonNode request) {
-        Mapping empty = new Mapping("", 0, Map.of());
-        Json.allow("create index", request, "mappings", "settings");
-        IndexDefinition configured =
-                request.has("settings") ? configured(empty, request.get("settings")) : IndexDefinition.NONE;
+        IndexDefinition configured;
+        try {
+            configured = Unsupported.gathering(() -> {
+                Json.allow("create index", request, "mappings", "settings");
+                return request.has("settings")
+                        ? configured(new Mapping("", 0, Map.of()), request.get("settings"))
+                        : IndexDefinition.NONE;
+            });
+        } catch (Failure refused) {
+            throw withRefusedFields(refused, request);
+        }
         return request.has("mappings")
                 ? ofMappings(new Mapping("", 0, Map.of(), configured), request.get("mappings"), false)
                 : new Declaration(configured, Map.of());
+    }
+
+    private static Failure withRefusedFields(Failure first, JsonNode request) {
+        try {
+            var _ = Unsupported.gathering(() -> MappingJson.parse(request));
+            return first;
+        } catch (Failure more) {
+            return Failure.invalid(first.getMessage() + "; " + more.getMessage())
+                    .as(first.label());
+        }
     }
 
     /** Reads the body of {@code PUT /INDEX/_settings}. */

@@ -36,7 +36,7 @@ public record ValueOptions(
         if (nullValue != null) {
             switch (type) {
                 case BOOLEAN -> json.put("null_value", Values.truth("null_value", nullValue));
-                case DOUBLE, FLOAT -> json.put("null_value", Double.parseDouble(nullValue));
+                case DOUBLE, FLOAT, HALF_FLOAT -> json.put("null_value", Double.parseDouble(nullValue));
                 case KEYWORD, DATE -> json.put("null_value", nullValue);
                 default -> json.put("null_value", Values.number("null_value", type, nullValue));
             }

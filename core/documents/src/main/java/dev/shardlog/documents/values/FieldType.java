@@ -15,7 +15,8 @@ public enum FieldType {
     DOUBLE,
     FLOAT,
     DATE,
-    COMPLETION;
+    COMPLETION,
+    HALF_FLOAT;
 
     /** The name in a mapping. */
     public String label() {
@@ -26,7 +27,7 @@ public enum FieldType {
     public boolean isNumeric() {
         return switch (this) {
             case OBJECT, TEXT, KEYWORD, BOOLEAN, COMPLETION -> false;
-            case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, DATE -> true;
+            case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT, DATE -> true;
         };
     }
 }

@@ -24,6 +24,8 @@ public final class Values {
             case BYTE -> whole(path, type, text, Byte.MAX_VALUE);
             case DOUBLE -> ordered(path, type, text, decimal(path, text).doubleValue());
             case FLOAT -> ordered(path, type, text, decimal(path, text).floatValue());
+            case HALF_FLOAT ->
+                ordered(path, type, text, halfFloat(decimal(path, text).floatValue()));
             case DATE -> millis(path, text, false);
             case OBJECT, TEXT, KEYWORD, BOOLEAN, COMPLETION ->
                 throw new IllegalArgumentException(type + " is not numeric");
@@ -36,12 +38,19 @@ public final class Values {
         BigInteger edge = switch (type) {
             case DATE -> BigInteger.valueOf(millis(path, text, roundUp));
             case DOUBLE, FLOAT -> BigInteger.valueOf(number(path, type, text));
+            // As in OpenSearch, the bound is finer than the values.
+            case HALF_FLOAT -> BigInteger.valueOf(number(path, FieldType.FLOAT, text));
             default ->
                 decimal(path, text)
                         .setScale(0, roundUp ? RoundingMode.FLOOR : RoundingMode.CEILING)
                         .toBigInteger();
         };
         return inclusive ? edge : edge.add(BigInteger.valueOf(lower ? 1 : -1));
+    }
+
+    /** The nearest number of 16 bits. */
+    private static float halfFloat(float value) {
+        return Float.float16ToFloat(Float.floatToFloat16(value));
     }
 
     public static boolean truth(String path, String text) {

@@ -340,7 +340,7 @@ public final class DocumentWalker {
                 }
             }
             case BOOLEAN -> sink.keyword(path, field, String.valueOf(Values.truth(path, value.get())));
-            case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, DATE -> {
+            case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT, DATE -> {
                 String text = value.get();
                 try {
                     if (!text.isEmpty()) {

@@ -100,7 +100,22 @@ public final class HitDetailer {
         for (NestedHits list : asked.innerHits()) {
             details.add(new NestedHitFinder(scope.index(), list, translator, budget));
         }
+        for (Query rescore : asked.rescores()) {
+            details.add(rescoreBy(new Probe(translator, rescore, true, budget)));
+        }
         return details;
+    }
+
+    private Detail rescoreBy(Probe probe) {
+        return (hits, into) -> {
+            float[] scores = probe.scores(hits);
+            budget.keep((long) BYTES_PER_VALUE * scores.length);
+            for (int i = 0; i < scores.length; i++) {
+                into.get(i)
+                        .withArrayProperty(HitDetails.RESCORE)
+                        .add(Float.isNaN(scores[i]) ? null : Float.valueOf(scores[i]));
+            }
+        };
     }
 
     private Detail nameOf(String name, Probe probe) {

@@ -37,9 +37,12 @@ import org.apache.lucene.queries.spans.SpanNearQuery;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
@@ -118,14 +121,49 @@ final class SoughtWords {
             return;
         }
         List<Analyzers.Word> words = Analyzers.words(match.analysis(), match.text(), Query.MAX_CLAUSES);
-        for (Analyzers.Word word : words) {
-            if (unfinished && word.position() == words.getLast().position()) {
-                found.add(prefixOf(word.text()));
-            } else if (match.fuzziness() != null) {
-                addFuzzy(word.text(), match.fuzziness());
+        if (!Analyzers.haveAlternatives(words)) {
+            words.forEach(word -> addWord(
+                    match,
+                    word.text(),
+                    unfinished && word.position() == words.getLast().position()));
+            return;
+        }
+        var graph = new WordGraph(Analyzers.of(match.analysis()), FIELD).words(match.text(), false);
+        List<org.apache.lucene.search.Query> stretches = partsOf(graph);
+        for (int i = 0; i < stretches.size(); i++) {
+            addStretch(match, stretches.get(i), unfinished && i == stretches.size() - 1);
+        }
+    }
+
+    private static List<org.apache.lucene.search.Query> partsOf(org.apache.lucene.search.Query graph) {
+        return graph instanceof BooleanQuery several
+                ? several.clauses().stream().map(BooleanClause::query).toList()
+                : List.of(graph);
+    }
+
+    /** One place in a graph of words, with all that may stand there. */
+    private void addStretch(Match match, org.apache.lucene.search.Query stretch, boolean unfinished) {
+        if (stretch instanceof SynonymQuery synonyms) {
+            addTerms(synonyms.getTerms().stream().map(Term::text).toList());
+            return;
+        }
+        for (var path : partsOf(stretch)) {
+            List<Analyzers.Word> words = Analyzers.wordsOf(path);
+            if (words.size() > 1 && match.synonymPhrases()) {
+                addInOrder(words, 0, unfinished);
             } else {
-                found.add(new TermQuery(term(word.text())));
+                words.forEach(word -> addWord(match, word.text(), unfinished && match.synonymPhrases()));
             }
+        }
+    }
+
+    private void addWord(Match match, String text, boolean unfinished) {
+        if (unfinished) {
+            found.add(prefixOf(text));
+        } else if (match.fuzziness() != null) {
+            addFuzzy(text, match.fuzziness());
+        } else {
+            found.add(new TermQuery(term(text)));
         }
     }
 
@@ -161,20 +199,35 @@ final class SoughtWords {
 
     private void addUnfinishedPhrase(MatchPhrase phrase) throws IOException {
         List<Analyzers.Word> words = Analyzers.words(phrase.analysis(), phrase.text(), Query.MAX_CLAUSES);
+        // With slop, a graph gives each of its paths whole.
+        if (Analyzers.haveAlternatives(words)
+                && new WordGraph(Analyzers.of(phrase.analysis()), FIELD).phrase(phrase.text(), 1, List::of)
+                        instanceof BooleanQuery paths) {
+            partsOf(paths).forEach(path -> addUnfinished(Analyzers.wordsOf(path), phrase.slop()));
+        } else {
+            addUnfinished(words, phrase.slop());
+        }
+    }
+
+    private void addUnfinished(List<Analyzers.Word> words, int slop) {
         if (words.isEmpty() || words.getFirst().position() == words.getLast().position()) {
             words.forEach(word -> found.add(new SpanMultiTermQueryWrapper<>(prefixOf(word.text()))));
-            return;
+        } else {
+            addInOrder(words, slop, true);
         }
+    }
+
+    private void addInOrder(List<Analyzers.Word> words, int slop, boolean unfinished) {
         Map<Integer, List<SpanQuery>> byPosition = new TreeMap<>();
         words.forEach(word -> byPosition
                 .computeIfAbsent(word.position(), first -> new ArrayList<>())
                 .add(
-                        word.position() == words.getLast().position()
+                        unfinished && word.position() == words.getLast().position()
                                 ? new SpanMultiTermQueryWrapper<>(prefixOf(word.text()))
                                 : new SpanTermQuery(term(word.text()))));
         SpanQuery[] spans = byPosition.values().stream().map(WordGraph::anyOf).toArray(SpanQuery[]::new);
         int gaps = words.getLast().position() - words.getFirst().position() + 1 - spans.length;
-        found.add(new SpanNearQuery(spans, phrase.slop() + Math.max(0, gaps), phrase.slop() == 0));
+        found.add(new SpanNearQuery(spans, slop + Math.max(0, gaps), slop == 0));
     }
 
     private PrefixQuery prefixOf(String text) {

@@ -20,7 +20,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.search.BooleanClause;
@@ -91,27 +90,32 @@ record GraphTranslator(Translator translator, boolean scored) {
         };
     }
 
-    /** One path through a stretch of the graph, as a phrase. */
+    /** One path through a stretch of the graph. */
     private Clause path(Match match, Query path, boolean unfinished) throws IOException {
+        if (!match.synonymPhrases()) {
+            // As in OpenSearch, the last word is then no prefix.
+            List<Clause> all = new ArrayList<>();
+            for (Analyzers.Word word : Analyzers.wordsOf(path)) {
+                all.add(MatchTranslator.word(translator, match, word.text(), false, scored));
+            }
+            return new BoolClause(all, List.of(), List.of(), List.of(), 0);
+        }
         List<Clause> any = new ArrayList<>();
         for (Match.Weighted field : match.fields()) {
             any.add(translator.boosted(
                     field.boost(),
                     () -> unfinished
                             ? PhrasePrefixTranslator.translate(
-                                    translator, field.path(), wordsOf(path), 0, FuzzyQuery.defaultMaxExpansions, scored)
-                            : PhraseTranslator.translate(translator, field.path(), wordsOf(path), 0, scored)));
+                                    translator,
+                                    field.path(),
+                                    Analyzers.wordsOf(path),
+                                    0,
+                                    FuzzyQuery.defaultMaxExpansions,
+                                    scored)
+                            : PhraseTranslator.translate(
+                                    translator, field.path(), Analyzers.wordsOf(path), 0, scored)));
         }
         return any.size() == 1 ? any.getFirst() : new DisMaxClause(any, match.tieBreaker());
-    }
-
-    private static List<Analyzers.Word> wordsOf(Query path) {
-        if (!(path instanceof PhraseQuery phrase)) {
-            return List.of(new Analyzers.Word(((TermQuery) path).getTerm().text(), 0, 1));
-        }
-        return IntStream.range(0, phrase.getTerms().length)
-                .mapToObj(i -> new Analyzers.Word(phrase.getTerms()[i].text(), phrase.getPositions()[i], 1))
-                .toList();
     }
 
     /** They score as one word, which is as common as the commonest of them. */
@@ -148,7 +152,7 @@ record GraphTranslator(Translator translator, boolean scored) {
         if (query instanceof BooleanQuery paths) {
             List<Clause> any = new ArrayList<>();
             for (BooleanClause path : paths) {
-                any.add(ofPath.apply(wordsOf(path.query())));
+                any.add(ofPath.apply(Analyzers.wordsOf(path.query())));
             }
             return BoolClause.anyOf(any, 1);
         }

@@ -42,6 +42,9 @@ final class TermCounter implements Vocabulary {
             for (NestedHits list : scope.innerHits()) {
                 translator.fresh().translate(list.query(), list.isScored());
             }
+            for (Query rescore : scope.rescores()) {
+                translator.fresh().translate(rescore, true);
+            }
             budget.endIndex();
         }
         return survey.found;

@@ -2,12 +2,14 @@ package dev.shardlog.index.store;
 
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.index.analysis.Recipes;
+import dev.shardlog.index.analysis.WordGraph;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -16,6 +18,9 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.Accountable;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +96,16 @@ public final class Analyzers {
             }
         }
         return false;
+    }
+
+    /** Those of one path that a {@link WordGraph} gave: a term or a phrase. */
+    public static List<Word> wordsOf(Query path) {
+        if (!(path instanceof PhraseQuery phrase)) {
+            return List.of(new Word(((TermQuery) path).getTerm().text(), 0, 1));
+        }
+        return IntStream.range(0, phrase.getTerms().length)
+                .mapToObj(i -> new Word(phrase.getTerms()[i].text(), phrase.getPositions()[i], 1))
+                .toList();
     }
 
     /** Whether nothing follows the last word, not even a space or a stop word, so that it may be unfinished. */

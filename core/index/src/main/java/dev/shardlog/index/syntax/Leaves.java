@@ -32,6 +32,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Makes the queries for the words, phrases, patterns and ranges of one query string. A null field stands for the default ones. */
 final class Leaves {
+    private static final String SYNONYM_PHRASES = "auto_generate_synonyms_phrase_query";
+
     private enum Operator {
         OR,
         AND
@@ -165,7 +167,8 @@ final class Leaves {
     }
 
     private ObjectNode matching(String text, String analyzerOption) {
-        return copy(analyzerOption, Json.object().put("query", text).put("lenient", lenient), "analyzer");
+        ObjectNode match = copy(analyzerOption, Json.object().put("query", text).put("lenient", lenient), "analyzer");
+        return copy(SYNONYM_PHRASES, match, SYNONYM_PHRASES);
     }
 
     private ObjectNode copy(String option, ObjectNode into, String name) {

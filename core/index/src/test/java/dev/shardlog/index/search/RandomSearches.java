@@ -121,6 +121,7 @@ final class RandomSearches {
                         random.nextInt(8) == 0,
                         new MinimumMatch("0"),
                         null,
+                        true,
                         new MatchNone());
         };
     }

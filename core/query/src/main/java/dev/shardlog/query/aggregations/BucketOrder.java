@@ -55,6 +55,11 @@ public record BucketOrder(By by, boolean descending, int child, Statistic statis
                     && (by.equals(name) || by.equals(name + ".value"))) {
                 return new BucketOrder(By.METRIC, descending, child, Statistic.COUNT);
             }
+            if ((children.get(child).shape() instanceof FilterAggregation
+                            || children.get(child).shape() instanceof NestedAggregation)
+                    && (by.equals(name) || by.equals(name + ".doc_count"))) {
+                return new BucketOrder(By.METRIC, descending, child, Statistic.COUNT);
+            }
             if (children.get(child).shape() instanceof MetricAggregation metric) {
                 for (Statistic statistic : Statistic.values()) {
                     if (metric.statistic() == null
@@ -65,6 +70,7 @@ public record BucketOrder(By by, boolean descending, int child, Statistic statis
                 }
             }
         }
-        throw Failure.invalid("[order] by [" + by + "] is not supported; use _count, _key or a metric directly within");
+        throw Failure.invalid("[order] by [" + by
+                + "] is not supported; use _count, _key, or a metric or single bucket directly within");
     }
 }

@@ -16,6 +16,13 @@ public record Stats(long count, double min, double max, double sum) implements P
         if (!parts.isEmpty() && parts.getFirst() instanceof Distinct) {
             return new Stats(DistinctCounter.countOf(parts), 0, 0, 0);
         }
+        if (!parts.isEmpty() && parts.getFirst() instanceof Buckets) {
+            long documents = Buckets.among(parts)
+                    .flatMap(part -> part.buckets().stream())
+                    .mapToLong(Buckets.Bucket::documents)
+                    .sum();
+            return new Stats(documents, 0, 0, 0);
+        }
         Stats all = NOTHING;
         for (Partial part : parts) {
             all = part instanceof Stats summary ? all.plus(summary) : all;

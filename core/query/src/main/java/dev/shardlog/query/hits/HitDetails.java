@@ -16,6 +16,7 @@ import tools.jackson.databind.JsonNode;
  * What an indexer works out for each hit of one index, besides its source.
  *
  * @param named the queries that have a {@code _name}
+ * @param rescores the queries that order the first hits again
  * @param shown what the mapping lets hits show of their sources; null for all
  */
 public record HitDetails(
@@ -25,7 +26,11 @@ public record HitDetails(
         Map<String, Query> named,
         boolean explain,
         List<NestedHits> innerHits,
+        List<Query> rescores,
         @Nullable SourceFilter shown) {
+    /** A member of a request, and of a hit on its way to the gateway. There it has a score or a null for each of {@link #rescores}. */
+    public static final String RESCORE = "rescore";
+
     /** The members of a request that it reads. */
     public static final List<String> KEYS =
             List.of("highlight", "docvalue_fields", "fields", "stored_fields", "explain", "whole_source");
@@ -48,6 +53,10 @@ public record HitDetails(
     /** For one list of hits. */
     static HitDetails ofList(QueryParser parser, JsonNode json, @Nullable SourceFilter shown) {
         QueryParser.Level level = parser.level();
+        List<Query> rescores = Json.elements(json.path(RESCORE)).stream()
+                .map(stage ->
+                        parser.within(level.withoutInnerHits(), () -> parser.parse(stage.at("/query/rescore_query"))))
+                .toList();
         // The names and inner hits of a [highlight_query] count for nothing.
         return new HitDetails(
                 json.has("highlight")
@@ -60,6 +69,7 @@ public record HitDetails(
                 level.innerHits().stream()
                         .map(listing -> NestedHits.parse(parser, listing))
                         .toList(),
+                rescores,
                 shown);
     }
 
@@ -69,6 +79,7 @@ public record HitDetails(
 
     private static boolean isAskedIn(QueryParser parser, JsonNode json) {
         return (json.has("stored_fields") && !SourceField.parse(parser, json).isEmpty())
+                || json.has(RESCORE)
                 || json.has("highlight")
                 || json.has("docvalue_fields")
                 || json.has("fields")

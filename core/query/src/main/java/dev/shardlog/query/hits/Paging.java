@@ -53,7 +53,7 @@ public record Paging(
     /** No hits, and an exact count. */
     public static final Paging COUNT = new Paging(List.of(), List.of(), 0, 0, Integer.MAX_VALUE, true, false);
 
-    private static final int MAX_WINDOW = 10_000;
+    public static final int MAX_WINDOW = 10_000;
     private static final int USUAL_SIZE_OF_LIST = 3;
     private static final int MAX_WINDOW_OF_LIST = 100;
     private static final int DEFAULT_COUNT_UP_TO = 10_000;

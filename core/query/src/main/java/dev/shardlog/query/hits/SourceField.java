@@ -98,7 +98,10 @@ public record SourceField(
                 case OBJECT, TEXT, KEYWORD, COMPLETION -> nodes.stringNode(text);
                 case BOOLEAN -> nodes.booleanNode(Values.truth(path, text));
                 case LONG, INTEGER, SHORT, BYTE -> nodes.numberNode(Values.number(path, type, text));
-                case FLOAT -> nodes.numberNode((float) Values.real(Values.number(path, type, text)));
+                case FLOAT, HALF_FLOAT -> {
+                    var _ = Values.number(path, type, text);
+                    yield nodes.numberNode((float) Values.real(Values.number(path, FieldType.FLOAT, text)));
+                }
                 case DOUBLE -> {
                     double real = Values.real(Values.number(path, type, text));
                     yield nodes.numberNode(scale == 0 ? real : Math.round(real * scale) / scale);

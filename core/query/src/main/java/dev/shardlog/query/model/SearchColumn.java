@@ -71,20 +71,23 @@ public record SearchColumn(
                 throw Failure.invalid("cannot sort or aggregate by [" + path + "], which "
                         + (field.type() == FieldType.TEXT ? "is text; use a keyword field" : "has no doc values"));
             }
-            common = common == null || common == field.type()
-                    ? field.type()
-                    : widen(path, common, field.type(), dynamic);
+            FieldType type = readAs(field.type());
+            common = common == null || common == type ? type : widen(path, common, type, dynamic);
             if (field.dynamicNumber() || WHOLE.contains(field.type())) {
                 mixedIn.add(mapping.index());
             }
             if (format == null && field.options().format() != null) {
                 format = field.dateFormat();
             }
-            if (field.type() == FieldType.FLOAT) {
+            if (type == FieldType.FLOAT) {
                 floatIn.add(mapping.index());
             }
         }
         return new SearchColumn(path, common, floatIn, common == FieldType.DOUBLE ? mixedIn : List.of(), format);
+    }
+
+    static FieldType readAs(FieldType declared) {
+        return declared == FieldType.HALF_FLOAT ? FieldType.FLOAT : declared;
     }
 
     /** @param dynamic whether some index has a dynamic number here, which is a long or a double by its values alone */

@@ -89,7 +89,7 @@ public record SortOrder(
         Json.allow(
                 "sort", options, "order", "mode", "missing", "unmapped_type", "nested", "nested_path", "nested_filter");
         SearchColumn column = SearchColumn.find(mappings, path);
-        FieldType unmapped = Json.choice(options, "unmapped_type", FieldType.OBJECT);
+        FieldType unmapped = SearchColumn.readAs(Json.choice(options, "unmapped_type", FieldType.OBJECT));
         if (column.type() == null) {
             if (!Field.of(unmapped).docValues() && !mappings.isEmpty()) {
                 throw Failure.invalid("no mapping found for [" + path + "] to sort by; see [unmapped_type]");

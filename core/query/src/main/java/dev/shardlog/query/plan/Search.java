@@ -54,6 +54,11 @@ public record Search(
                             .flatMap(NestedHits::withInner)
                             .toList();
         }
+
+        public List<Query> rescores() {
+            return details.isEmpty() ? List.of() : details.getFirst().rescores();
+        }
+
         /** The queries that never give scores. */
         public Stream<Query> unscored() {
             Stream<Query> usual = Stream.concat(Stream.ofNullable(postFilter), filters.stream());
@@ -80,6 +85,7 @@ public record Search(
         return scopes.stream()
                 .anyMatch(scope -> scope.query().needsStatistics(isScored())
                         || scope.unscored().anyMatch(query -> query.needsStatistics(false))
+                        || scope.rescores().stream().anyMatch(query -> query.needsStatistics(true))
                         || scope.innerHits().stream()
                                 .anyMatch(list -> list.query().needsStatistics(list.isScored())));
     }

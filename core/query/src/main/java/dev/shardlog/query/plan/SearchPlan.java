@@ -55,7 +55,8 @@ public record SearchPlan(
 
     /** The members of a request that each index reads in its own way. */
     public static final List<String> KEYS = Stream.concat(
-                    Stream.of(QUERY, POST_FILTER, SLICE, MIN_SCORE, BOOSTS), HitDetails.KEYS.stream())
+                    Stream.of(QUERY, POST_FILTER, SLICE, MIN_SCORE, BOOSTS, HitDetails.RESCORE),
+                    HitDetails.KEYS.stream())
             .toList();
 
     /** @param aggregations has read those of the request */

@@ -22,8 +22,9 @@ public record BoolPrefix(Match match) implements Query {
         return whole instanceof Match match ? new BoolPrefix(match) : whole;
     }
 
+    /** A synonym of several words ends in a phrase prefix, whose terms the survey finds even if nothing is scored. */
     @Override
     public boolean needsStatistics(boolean scored) {
-        return match.needsStatistics(scored);
+        return true;
     }
 }

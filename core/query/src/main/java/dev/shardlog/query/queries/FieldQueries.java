@@ -125,7 +125,10 @@ final class FieldQueries {
         List<Query> any = new ArrayList<>();
         Map<String, LongStream.Builder> points = new TreeMap<>();
         for (String text : texts) {
-            for (NumberRange range : ranges(path, field, text, true, text, true)) {
+            String held = field.type() == FieldType.HALF_FLOAT
+                    ? Double.toString(Values.real(field.numberOf(path, text)))
+                    : text;
+            for (NumberRange range : ranges(path, field, held, true, held, true)) {
                 if (range.from() == range.to()) {
                     points.computeIfAbsent(range.path(), first -> LongStream.builder())
                             .add(range.from());

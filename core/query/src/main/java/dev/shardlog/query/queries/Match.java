@@ -11,6 +11,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param fields a word may be in any of them, and they are scored as if they were one
  * @param tieBreaker how much a word counts in the fields other than its best
+ * @param synonymPhrases whether the several words of a synonym must stand together
  * @param wordless what to find if the text has no words
  */
 @WireName("Match")
@@ -22,6 +23,7 @@ public record Match(
         boolean all,
         MinimumMatch minimum,
         @Nullable Fuzziness fuzziness,
+        boolean synonymPhrases,
         Query wordless)
         implements Query {
     /** A text field, and how much a word counts there. */
@@ -45,6 +47,7 @@ public record Match(
                 options.all(),
                 options.minimum(),
                 options.fuzziness(),
+                options.synonymPhrases(),
                 options.wordless());
     }
 

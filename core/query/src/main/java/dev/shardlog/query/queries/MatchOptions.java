@@ -22,6 +22,7 @@ record MatchOptions(
         MinimumMatch minimum,
         @Nullable Fuzziness fuzziness,
         int slop,
+        boolean synonymPhrases,
         boolean lenient) {
     static final List<String> FOR_WORDS = List.of(
             "operator",
@@ -62,7 +63,6 @@ record MatchOptions(
         }
         Fuzziness fuzziness = Fuzziness.parse(options, "fuzzy_transpositions");
         Unsupported.unlessDefault(options, "fuzzy_rewrite", "top_terms_blended_" + fuzziness.maxExpansions());
-        Unsupported.unlessDefault(options, "auto_generate_synonyms_phrase_query", "true");
         return new MatchOptions(
                 options.path("query"),
                 text,
@@ -74,6 +74,7 @@ record MatchOptions(
                 MinimumMatch.parse(options),
                 options.has("fuzziness") ? fuzziness : null,
                 Json.count(options, "slop", 0),
+                Json.flag(options, "auto_generate_synonyms_phrase_query", true),
                 Json.flag(options, "lenient", lenient));
     }
 

@@ -38,7 +38,7 @@ public final class QueryParser {
         }
 
         /** As in OpenSearch, what a query excludes lists nothing. */
-        Level withoutInnerHits() {
+        public Level withoutInnerHits() {
             return new Level(path, named, new ArrayList<>());
         }
 

@@ -129,7 +129,10 @@ final class CsvColumn {
 
     /** In a file whose decimals have points, 12,10 is as likely a list. A field of fractions settles that. */
     void notePointsElsewhere() {
-        pointsElsewhere = mapped != FieldType.DOUBLE && mapped != FieldType.FLOAT && maybeLists == commas;
+        pointsElsewhere = mapped != FieldType.DOUBLE
+                && mapped != FieldType.FLOAT
+                && mapped != FieldType.HALF_FLOAT
+                && maybeLists == commas;
     }
 
     /** Why a column that has only numbers is text, or how its commas were read; null if there is nothing to explain. */
@@ -168,7 +171,8 @@ final class CsvColumn {
         Type type = switch (mapped) {
             case null -> type();
             case TEXT, COMPLETION, KEYWORD, DATE, OBJECT -> Type.TEXT;
-            case BOOLEAN, LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT -> type() == Type.TEXT ? typeAlone(cell) : type();
+            case BOOLEAN, LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT ->
+                type() == Type.TEXT ? typeAlone(cell) : type();
         };
         write(cell, type, out);
     }

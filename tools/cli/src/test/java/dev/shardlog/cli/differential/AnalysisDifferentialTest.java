@@ -162,15 +162,11 @@ class AnalysisDifferentialTest {
         }
         twins.send("POST", "/analysed/_bulk?refresh=true", bulk.toString());
         for (int i = 0; i < SearchDifferentialTest.SEARCHES; i++) {
-            twins.search(
-                    "/analysed/_search",
-                    object(
-                            "query",
-                            query(random.nextInt(4) == 0 ? "same_graph" : any(fields)),
-                            "_source",
-                            false,
-                            "track_total_hits",
-                            true));
+            var query = query(random.nextInt(4) == 0 ? "same_graph" : any(fields));
+            twins.search("/analysed/_search", object("query", query, "_source", false, "track_total_hits", true));
+            if (i % 3 == 0) {
+                twins.send("POST", "/analysed/_count", object("query", query).toString());
+            }
         }
         twins.send(
                 "POST",

@@ -27,7 +27,7 @@ class IndexDifferentialTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"indexes.txt", "typing.txt", "platforms.txt"})
+    @ValueSource(strings = {"indexes.txt", "typing.txt", "platforms.txt", "ranking.txt"})
     void scriptedRequestsAgree(String script, Servers servers) throws IOException {
         Twins twins = servers.twins();
         for (String request : resource(script).replace('\'', '"').split("\n(?! )", -1)) {

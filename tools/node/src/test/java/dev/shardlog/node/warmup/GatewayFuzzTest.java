@@ -56,7 +56,8 @@ import tools.jackson.databind.json.JsonMapper;
 class GatewayFuzzTest {
     private static final int SHARDS = 2;
     private static final int ROUNDS = 150;
-    private static final List<String> INDEXES = List.of("declared", "deep", "detailed", "dynamic", "short-lived");
+    private static final List<String> INDEXES =
+            List.of("declared", "deep", "detailed", "dynamic", "dressed", "short-lived");
     private static final JsonMapper JSON = Codecs.mapper().build();
 
     private final Map<String, SimNode> indexers = new HashMap<>();
@@ -85,6 +86,15 @@ class GatewayFuzzTest {
                 "a":{"type":"completion"},"c":{"type":"completion","contexts":{"name":"k","path":"t"}},"b":{"type":"search_as_you_type"},
                 "n":{"type":"integer","null_value":0,"store":true},"price":{"type":"date"},
                 "t":{"type":"keyword","null_value":"none","fields":{"hint":{"type":"completion","analyzer":"english"}}}}}}""");
+        send("PUT /dressed", """
+                {"settings":{"analysis":{"normalizer":{"plain":{"filter":["lowercase","asciifolding"]}},
+                "filter":{"same":{"type":"synonym_graph","synonyms":["7, oak lamp","true, 24"]}},
+                "analyzer":{"default":{"tokenizer":"whitespace","char_filter":"html_strip","filter":["word_delimiter","kstem","edge_ngram"]},
+                "pairs":{"tokenizer":"standard","filter":["stop","shingle"]},"default_search":{"tokenizer":"standard","filter":"same"}}}},
+                "mappings":{"dynamic_templates":[{"prices":{"match":"group_*","mapping":{"type":"scaled_float","scaling_factor":100}}}],
+                "properties":{"a":{"enabled":false},"b":{"type":"text","fields":{"pairs":{"type":"text","analyzer":"pairs"}}},
+                "n":{"type":"half_float"},"c":{"type":"date","format":"yyyy-MM-dd||epoch_second"},
+                "t":{"type":"keyword","normalizer":"plain","copy_to":"b"}}}}""").required("acknowledged");
         send("PUT /deep", """
                 {"mappings":{"properties":{"a":{"type":"nested","properties":{"k":{"type":"keyword"},
                 "b":{"type":"nested","include_in_root":true}}},"b":{"type":"nested","include_in_parent":true}}}}""");
@@ -113,11 +123,18 @@ class GatewayFuzzTest {
     private void rounds() {
         for (int round = 0; round < ROUNDS; round++) {
             String index = odd.oneOf(INDEXES);
-            switch (world.random().nextInt(20)) {
+            switch (world.random().nextInt(23)) {
                 case 0 -> send("DELETE /short-lived", "");
                 case 1 ->
                     send("PUT /" + index + "/_mapping", "{\"properties\":{" + odd.name() + ":{\"type\":\"long\"}}}");
                 case 2 -> send("POST /" + index + "/_mget", "{\"ids\":[" + odd.id() + "]}");
+                case 20 ->
+                    send("POST /dressed/_analyze", "{\"field\":" + odd.name() + ",\"text\":" + odd.scalar() + "}");
+                case 21 ->
+                    send(
+                            "PUT /dressed/_settings",
+                            "{\"analysis.filter.same.synonyms\":[\"7, oak lamp\"," + odd.scalar() + "]}");
+                case 22 -> send("POST /" + index + "/_search?scroll=1s", odd.search());
                 case 3, 4, 5, 6 -> send("POST /" + index + "/_bulk?refresh=true", several(this::action, ""));
                 case 7, 8, 9, 10, 11, 12, 13 -> append(index);
                 default -> send("POST /" + odd.oneOf(List.of(index, "*")) + "/_search", odd.search());
