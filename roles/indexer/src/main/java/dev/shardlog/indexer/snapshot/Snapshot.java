@@ -86,10 +86,16 @@ public record Snapshot(
         ClusterState state = around.metadata().state();
         Snapshot current = of(state, partition);
         if (current != null && !current.damaged && current.manifest.equals(manifest)) {
-            LOG.warn("the snapshot of partition {} must be replaced: {}", partition.id(), why.getMessage());
-            around.loop()
-                    .detach(around.metadata().commit(asDamaged(why).replacing(partition, versionOf(state, partition))));
+            Snapshot marked = asDamaged(why);
+            LOG.warn("{}: {}", marked.trouble(partition), why.getMessage());
+            around.loop().detach(around.metadata().commit(marked.replacing(partition, versionOf(state, partition))));
         }
+    }
+
+    /** What is wrong with a snapshot that is marked as damaged, in the same words for the log and for health. */
+    public String trouble(Partition partition) {
+        return "the snapshot of partition " + partition.id()
+                + (unreadable ? " could not be read from" : " is damaged in") + " the bucket";
     }
 
     private Snapshot asDamaged(Failure why) {

@@ -163,9 +163,7 @@ public final class Snapshots {
         Snapshot stored = Snapshot.of(around.metadata().state(), partition);
         List<String> problems = new ArrayList<>(cleanup.problems());
         if (stored != null && stored.damaged()) {
-            problems.add("the snapshot of partition " + partition.id()
-                    + (stored.unreadable() ? " could not be read from" : " is damaged in")
-                    + " the bucket, and no replica has replaced it yet");
+            problems.add(stored.trouble(partition) + ", and no replica has replaced it yet");
         }
         if (failedUploads >= FAILED_UPLOADS_TO_REPORT) {
             problems.add("cannot upload a snapshot of partition " + partition.id() + ": " + lastFailure);
