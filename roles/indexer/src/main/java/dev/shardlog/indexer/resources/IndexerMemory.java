@@ -6,6 +6,7 @@ import dev.shardlog.indexer.apply.Applier;
 import dev.shardlog.indexer.apply.RecentSources;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ public final class IndexerMemory {
     private final FieldMemory fields;
     private final RecentSources sources;
     private final HeapPool.Share common;
+    private final MemoryQueue packs;
     private final List<Part> parts = new ArrayList<>();
     private final Deque<Job> waiting = new ArrayDeque<>();
     private final Deque<Job> waitingMerges = new ArrayDeque<>();
@@ -59,6 +61,12 @@ public final class IndexerMemory {
         this.fields = fields;
         this.sources = sources;
         this.common = pool.share(0);
+        this.packs = new MemoryQueue(loop, tuning.bufferBytes());
+    }
+
+    /** The room for snapshots' packs that are being read from the bucket, by all partitions together. The pool does not count it. */
+    public MemoryQueue packs() {
+        return packs;
     }
 
     public HeapPool pool() {

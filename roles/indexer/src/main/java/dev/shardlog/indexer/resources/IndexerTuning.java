@@ -9,7 +9,7 @@ import java.util.Map;
  * An indexer's sizes and periods. Each budget is the most that one use may take, and all share the {@link IndexerMemory}.
  *
  * @param refreshPeriod the least time between a partition's refreshes, unless a search is waiting for one
- * @param bufferBytes the budget for each of: pages not yet applied, pending documents, and those being indexed
+ * @param bufferBytes the budget for each of: pages not yet applied, pending documents, those being indexed, and packs being downloaded
  * @param cacheBytes the budget for checked pages of files, and for what searches keep of segments
  * @param packBytes the size of a snapshot's objects
  * @param searchBytes the budget for all the searches that are queued or running

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.IOUtils;
@@ -88,7 +89,8 @@ public final class Download {
     private void write(IndexFiles.Identity file, byte[] bytes, int offset, int length) throws IOException {
         IndexOutput output = out != null ? out : folder.createOutput(file.name(), IOContext.DEFAULT);
         out = output;
-        output.writeBytes(bytes, offset, length);
+        // A file's stream keeps the last array that it was given, which must not be a whole pack.
+        output.copyBytes(new ByteArrayDataInput(bytes, offset, length), length);
         if (output.getFilePointer() == file.length()) {
             out = null;
             output.close();

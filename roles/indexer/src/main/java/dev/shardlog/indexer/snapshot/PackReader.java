@@ -2,16 +2,15 @@ package dev.shardlog.indexer.snapshot;
 
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.MemoryQueue;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32;
 
@@ -22,13 +21,20 @@ public final class PackReader {
         void write(IndexFiles.Identity file, byte[] bytes, int offset, int length) throws IOException;
     }
 
+    /** A pack that has been asked for, and its room on the heap. */
+    private record Fetch(CompletableFuture<byte[]> pack, MemoryQueue.Grant room) {
+        void abandon() {
+            var _ = pack.whenComplete((bytes, error) -> room.release());
+        }
+    }
+
     private static final int PACKS_AT_ONCE = 4;
 
     private final SnapshotObjects objects;
     private final Worker worker;
     private final Sink sink;
     private final Deque<SnapshotManifest.Entry> unread = new ArrayDeque<>();
-    private final Map<String, CompletableFuture<byte[]>> ahead = new HashMap<>();
+    private final Map<String, Fetch> ahead = new LinkedHashMap<>();
     private final CRC32 checksum = new CRC32();
     private long lastEightBytes;
     private long readOfFile;
@@ -57,16 +63,17 @@ public final class PackReader {
         if (isDone()) {
             return Done.now();
         }
-        upcoming().forEach(key -> ahead.computeIfAbsent(key, objects::get));
-        return readPack().thenCompose(bytes -> readAll());
+        return readPack(PACKS_AT_ONCE).thenCompose(bytes -> readAll());
     }
 
-    private Set<String> upcoming() {
-        Set<String> keys = new LinkedHashSet<>();
+    /** The keys of the next packs, each with the most bytes that it has. */
+    private Map<String, Integer> upcoming(int count) {
+        Map<String, Integer> keys = new LinkedHashMap<>();
         long at = readOfFile;
         for (SnapshotManifest.Entry entry : unread) {
             for (; at < entry.file().length(); at += entry.packBytes() - (entry.offset() + at) % entry.packBytes()) {
-                if (keys.add(entry.packAt(at)) && keys.size() == PACKS_AT_ONCE) {
+                keys.put(entry.packAt(at), entry.packBytes());
+                if (keys.size() == count) {
                     return keys;
                 }
             }
@@ -77,15 +84,51 @@ public final class PackReader {
 
     /** Returns the pack's size. After a failure, the reader is of no more use. */
     public CompletableFuture<Integer> readPack() {
-        String key = unread.getFirst().packAt(readOfFile);
-        CompletableFuture<byte[]> asked = ahead.remove(key);
-        return (asked != null ? asked : objects.get(key))
-                .thenCompose(pack -> worker.run(() -> {
-                    while (!isDone() && unread.getFirst().packAt(readOfFile).equals(key)) {
-                        readPiece(unread.getFirst(), key, pack);
-                    }
-                    return pack.length;
-                }));
+        return readPack(1);
+    }
+
+    /** It waits for room only while it has none, so readers cannot block each other for good. */
+    private CompletableFuture<Integer> readPack(int atOnce) {
+        String key = nextKey();
+        Fetch asked = ahead.remove(key);
+        CompletableFuture<Fetch> turn = asked != null
+                ? CompletableFuture.completedFuture(asked)
+                : objects.packRoom()
+                        .take(unread.getFirst().packBytes())
+                        .thenApply(room -> new Fetch(objects.get(key), room));
+        return turn.thenCompose(next -> {
+            upcoming(atOnce).entrySet().stream()
+                    .skip(1)
+                    .forEach(later -> fetchIfRoom(later.getKey(), later.getValue()));
+            return next.pack()
+                    .thenCompose(pack -> worker.run(() -> unpack(key, pack)))
+                    .whenComplete((bytes, error) -> {
+                        next.room().release();
+                        if (error != null || isDone() || !ahead.containsKey(nextKey())) {
+                            ahead.values().forEach(Fetch::abandon);
+                            ahead.clear();
+                        }
+                    });
+        });
+    }
+
+    private void fetchIfRoom(String key, int bytes) {
+        MemoryQueue.Grant room =
+                ahead.containsKey(key) ? null : objects.packRoom().tryTake(bytes);
+        if (room != null) {
+            ahead.put(key, new Fetch(objects.get(key), room));
+        }
+    }
+
+    private int unpack(String key, byte[] pack) throws IOException {
+        while (!isDone() && nextKey().equals(key)) {
+            readPiece(unread.getFirst(), key, pack);
+        }
+        return pack.length;
+    }
+
+    private String nextKey() {
+        return unread.getFirst().packAt(readOfFile);
     }
 
     private void readPiece(SnapshotManifest.Entry entry, String key, byte[] pack) throws IOException {

@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -29,11 +30,17 @@ public final class SnapshotObjects {
     private final Loop loop;
     private final Bucket bucket;
     private final String prefix;
+    private final MemoryQueue packRoom;
 
     public SnapshotObjects(IndexerContext around, Partition partition) {
         this.loop = around.loop();
         this.bucket = around.bucket();
         this.prefix = Snapshot.keyOf(partition) + "/";
+        this.packRoom = around.memory().packs();
+    }
+
+    MemoryQueue packRoom() {
+        return packRoom;
     }
 
     public CompletableFuture<SnapshotManifest> manifestOf(Snapshot snapshot) {
