@@ -31,5 +31,5 @@ run with it 5.05 and 3.68 s, all at a load near 100.
 
 Seed 238 wipes one broker, destroys both receipt files of a second, and restarts the third, while three takeovers have announced segments that hold no block. Two disks then look empty, so such a segment
 may have held acknowledged writes, and its shard waits, as it does for an open segment ([hang-10](bugs/hang-10.md)). The simulator excused that wait only for open segments, and so failed the seed.
-It now also excuses it where no broker has a block of the announced segment, and the open one holds every write from its start on that a client was told of.
+It now also excuses it where no broker has a block of the announced segment, and the open one holds every write from its start on that a client was told of, and every offset below them, its checkpoint's too.
 A first version compared only how far the open segment reached. An independent reviewer (a model) agreed that the wait is needed, but showed that this could hide a hole, or other writes at the same positions. Fewer than one seed in a hundred may end in such a wait, as before.

@@ -83,7 +83,7 @@ final class Copies {
                 && soundBlocks(cluster, open).noneMatch(block -> block.offset() == offset);
     }
 
-    /** No block of it is left, and the segment before it has every write from its start on that anybody was told of. */
+    /** No block of it is left, and the segment before it has every write from its start on that anybody was told of, with no hole below them. */
     private static boolean isAnnouncedAndGone(SimCluster cluster, History history, int shard, String id) {
         Chain chain = cluster.state().shard(shard).chain();
         Segment announced = chain.announced();
@@ -91,6 +91,8 @@ final class Copies {
         if (announced == null || open == null || !announced.id().toString().equals(id)) {
             return false;
         }
+        BitSet offsets = new BitSet();
+        soundBlocks(cluster, open).forEach(block -> offsets.set((int) block.offset(), (int) block.nextOffset()));
         List<LogRecord> kept = new ArrayList<>();
         soundBlocks(cluster, open)
                 .filter(block -> block.offset() >= open.openingLength())
@@ -99,7 +101,7 @@ final class Copies {
         return soundBlocks(cluster, announced).findAny().isEmpty()
                 && history.records(shard).stream()
                         .filter(told -> told.position() >= open.start())
-                        .allMatch(told -> kept.stream().anyMatch(record -> isSame(record, told)));
+                        .allMatch(told -> open.offsetOf(told.position()) < offsets.nextClearBit(0) && kept.stream().anyMatch(record -> isSame(record, told)));
     }
 
     private static boolean isSame(LogRecord one, LogRecord other) {
