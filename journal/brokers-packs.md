@@ -40,6 +40,7 @@ Every second disaster seed has the setting on, and checks that no gap takes a wr
 
 - That check first counted every stored pack, and failed: a listing may be late, and the newest pack was not in it. Finding packs by GET would need one key for each start, and two services may end a pack differently. So a store whose listings are later than the operator loses that much more.
 - The check that a segment has one backend for ever now allows this one move.
+- With the setting forced on, 2 of 471 scripted tests fail, and both assert a loss that it prevents. `OldBrokerDisksTest` expects a gap where a pack has the write, and `RecoverablePointTest` an age that grows. Each has a twin with the setting on.
 
 ## What is left
 

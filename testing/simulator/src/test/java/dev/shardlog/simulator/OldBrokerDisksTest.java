@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import tools.jackson.databind.JsonNode;
 import static dev.shardlog.simulator.ClusterRecoveryTest.ANY_LOSS;
 import static dev.shardlog.simulator.ClusterRecoveryTest.NO_LOSS;
 import static dev.shardlog.simulator.ClusterRecoveryTest.losing;
@@ -91,6 +92,31 @@ final class OldBrokerDisksTest {
         scene.runMillis(20_000);
         assertThat(scene.shard(0).chain().head()).as("the head of the log").isZero();
         assertThat(scene.shard(0).chain().gaps()).startsWith(new Gap(1, 2)).hasSize(acceptsLoss ? 2 : 1);
+    }
+
+    @Test
+    void theArchiveOfTheLogFillsWhatTwoRewoundBrokersLack() {
+        Scene scene = withShortRetentionAndAConsumer(OBJECTS);
+        Http http = new Http(scene.cluster, "reader");
+        http.await("PUT /_log/settings", "{\"archive\":\"on\"}");
+        Consumer<StoppedCluster> rewind = copyTwoBrokersAndKillTheThird(scene);
+        writeAcrossSwitchesAndWait(scene, BROKERS, OBJECTS);
+        String read = "GET /_log/shards/0/records?from=1";
+        JsonNode before = http.await(read, "").at("/records/0");
+        assertThat(before.get("backend").asString()).isEqualTo(BROKERS);
+
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        rewind.accept(stopped);
+        stopped.recover(ANY_LOSS);
+        stopped.start();
+        scene.clients.reconnect();
+        scene.runMillis(20_000);
+
+        assertThat(scene.shard(0).chain().gaps()).containsExactly(new Gap(3, 3 + Gap.AFTER_RECOVERY));
+        JsonNode after = http.await(read, "").at("/records/0");
+        for (String part : List.of("position", "timestamp", "id", "doc")) {
+            assertThat(after.required(part)).isEqualTo(before.required(part));
+        }
     }
 
     @Test
