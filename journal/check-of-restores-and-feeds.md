@@ -22,5 +22,5 @@ All three finds came from reading. Each lies where a new feature meets an older 
 
 - No real run left a named producer with a `pending` request, so only the simulator has finished one.
 - Links that are cut, a bucket that fails or moves, and a base that is damaged, in the middle of a job.
-- A restore to an instant so recent that writes with earlier timestamps are still in flight. It leaves them out, and a later restore to that instant would have them.
-- A `load` through an alias that is swapped in mid-load and swapped back before the load resumes. It would skip the rows that went to the other index.
+- A restore to an instant so recent that writes with earlier timestamps are still in flight. It became [wrong-102](bugs/wrong-102.md).
+- A `load` through an alias that is swapped in mid-load and swapped back before the load resumes. It became [loss-103](bugs/loss-103.md).

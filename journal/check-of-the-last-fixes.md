@@ -29,5 +29,5 @@ Two slow tests were failing, and this tester changed them. Nobody else has check
 
 ## Leads
 
-- Sequence numbers start anew in a reindex's copy, so an `if_seq_no` from before the swap can match by chance.
-- A second alias of the old index is not swapped, and `reindex` does not say so.
+- Sequence numbers start anew in a reindex's copy, so an `if_seq_no` from before the swap can match by chance ([loss-100](bugs/loss-100.md)).
+- A second alias of the old index is not swapped, and `reindex` does not say so ([loss-101](bugs/loss-101.md)).

@@ -92,6 +92,12 @@ public final class AliasHistory {
         return state.versionOf(VERSION) > metadataVersion;
     }
 
+    /** The version of the aliases since which a name's writes go to its present index, or 0 if they always have. */
+    public static long lastMove(ClusterState state, String name) {
+        List<Target> past = pastOf(state, name).targets();
+        return past.isEmpty() ? 0 : past.getFirst().until();
+    }
+
     /** Whether a name may have been an alias before its history begins, as under 0.2.0, which kept none. */
     public static boolean mayPredate(ClusterState state, String name) {
         List<Target> past = pastOf(state, name).targets();

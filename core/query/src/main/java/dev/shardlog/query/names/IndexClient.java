@@ -1,5 +1,6 @@
 package dev.shardlog.query.names;
 
+import dev.shardlog.documents.mapping.AliasHistory;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -268,21 +269,22 @@ public final class IndexClient {
                         byIndex(indexes, (mapping, json) -> json.set("mappings", MappingJson.render(mapping))));
     }
 
-    /** {@code GET /_log/mappings/NAME}: that of the one index which takes the name's writes. */
+    /** {@code GET /_log/mappings/NAME}: that of the one index which takes the name's writes. Its {@code generation} stays only while they all go there. */
     public CompletableFuture<JsonReply> mappingForWrites(String name) {
+        record Taker(String index, long since) {}
         return access.read(state -> {
                     WriteRules.checkIndex(name);
                     String index = Names.writeIndex(name, Names.of(state, name).targets());
                     if (index == null) {
                         throw Aliases.noWriteIndex(name);
                     }
-                    return index;
+                    return new Taker(index, AliasHistory.lastMove(state, name));
                 })
-                .thenCompose(index -> read(
-                        index,
+                .thenCompose(taker -> read(
+                        taker.index(),
                         (state, indexes) -> byIndex(
                                 indexes,
-                                (mapping, json) -> json.put("generation", mapping.index())
+                                (mapping, json) -> json.put("generation", mapping.index() + "/" + taker.since())
                                         .setAll(MappingJson.renderWhole(mapping)))));
     }
 

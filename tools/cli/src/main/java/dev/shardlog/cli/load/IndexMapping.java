@@ -56,7 +56,7 @@ final class IndexMapping {
         }
     }
 
-    /** Tells the index that {@link #fields} last found from all others of its name. Empty if it found none. */
+    /** As {@link #fields} last found it. It changes when the name's writes go elsewhere, and is empty if there was no index. */
     String generation() {
         return whole.path("generation").asString("");
     }

@@ -1,0 +1,112 @@
+package dev.shardlog.cli.load;
+
+import dev.shardlog.testkit.Ports;
+import dev.shardlog.node.local.ClusterFile;
+import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.local.LocalCluster;
+import static dev.shardlog.client.api.HttpApi.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.client.ShardlogClient;
+import dev.shardlog.client.api.HttpApi;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Interrupts loads through an alias, on real processes. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
+class ResumedLoadTest {
+    private static final Runnable NOTHING = () -> {};
+    private static final Runnable INTERRUPT = () -> {
+        throw new CancellationException();
+    };
+
+    @TempDir
+    Path dir;
+
+    /** A file of one row, with a step before it is read, and one once it is durable. */
+    private record OneRow(Runnable before, Runnable after) implements Rows, Loader.Listener {
+        @Override
+        public void read(RowSink sink) {
+            before.run();
+            sink.document(1, "lamp", "{}".getBytes(UTF_8));
+        }
+
+        @Override
+        public double fractionRead() {
+            return 1;
+        }
+
+        @Override
+        public void rejected(long line, String reason) {
+            throw new AssertionError(reason);
+        }
+
+        @Override
+        public void note(String text) {}
+
+        @Override
+        public void progress(Loader.Progress progress) {
+            after.run();
+        }
+    }
+
+    @Test
+    void rowsThatWentToAnotherIndexAreNotSkipped() throws Exception {
+        LocalCluster cluster = LocalCluster.create(
+                dir,
+                ClusterOptions.DEFAULT.with(
+                        Map.of("port", Ports.block(), "shards", 2, "writers", 1, "indexers", 1)),
+                LocalCluster.Lifetime.THIS_PROCESS);
+        try {
+            cluster.up();
+            ClusterFile manifest = cluster.manifest();
+            try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
+                loadAcrossSwaps(client, Files.createFile(dir.resolve("rows")));
+            }
+        } finally {
+            cluster.down();
+        }
+    }
+
+    private static void loadAcrossSwaps(ShardlogClient client, Path file) throws IOException {
+        HttpApi api = client.http();
+        await(api.call("PUT", "/v1", "{\"aliases\":{\"shop\":{}}}"));
+        await(api.call("PUT", "/v2", ""));
+        assertThatThrownBy(() -> load(client, file, new OneRow(() -> swap(api, "v1", "v2"), INTERRUPT)))
+                .isInstanceOf(CancellationException.class);
+        swap(api, "v2", "v1");
+
+        assertThat(load(client, file, new OneRow(NOTHING, NOTHING))).as("rows skipped").isZero();
+        assertThat(await(api.call("GET", "/v1/_doc/lamp", "")).path("found").asBoolean()).isTrue();
+
+        assertThatThrownBy(() -> load(client, file, new OneRow(NOTHING, INTERRUPT)))
+                .isInstanceOf(CancellationException.class);
+        assertThat(load(client, file, new OneRow(NOTHING, NOTHING))).as("rows skipped with no swap").isOne();
+    }
+
+    private static long load(ShardlogClient client, Path file, OneRow rows) throws IOException {
+        IndexMapping target = new IndexMapping(client.http(), "shop", Loader.PATIENCE);
+        target.fields();
+        return new ResumedLoad(client, target, "shop", file, rows).run(rows, false).resumed();
+    }
+
+    private static void swap(HttpApi api, String from, String to) {
+        await(api.call(
+                "POST",
+                "/_aliases",
+                "{'actions':[{'remove':{'index':'%s','alias':'shop'}},{'add':{'index':'%s','alias':'shop'}}]}"
+                        .formatted(from, to)
+                        .replace('\'', '"')));
+    }
+}
