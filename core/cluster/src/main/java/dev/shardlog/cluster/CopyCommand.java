@@ -24,6 +24,7 @@ public sealed interface CopyCommand extends Command {
             }
             if (!draft.replaysOldLog()) {
                 requireNothingComing(draft.before);
+                LogArchive.checkDrainTo(draft.before, to);
                 if (Roster.isDismantled(draft.before, draft.before.backend(to))) {
                     throw Failure.conflict("backend '" + to + "' has too few servers left; add some first");
                 }

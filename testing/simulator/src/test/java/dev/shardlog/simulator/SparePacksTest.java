@@ -1,5 +1,9 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.CopyCommand;
+import dev.shardlog.cluster.Command;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.shardlog.simulator.ClusterRecoveryTest.ANY_LOSS;
 import static dev.shardlog.simulator.ClusterRecoveryTest.NO_LOSS;
 import static dev.shardlog.simulator.ClusterRecoveryTest.losing;
@@ -77,6 +81,34 @@ final class SparePacksTest {
         assertThat(shop.await("GET /products/_search", "").at("/hits/hits").findValuesAsString("_id"))
                 .containsExactlyInAnyOrder("before", "between", "after");
         ApiClients.requireAgreement(shop, 0);
+    }
+
+    @Test
+    void noDrainTakesHistoryOutOfTheBucketWhileItIsArchived() {
+        Scene scene = written(OBJECTS, 0);
+        scene.switchTo(BROKERS);
+        Command drain = new CopyCommand.StartDrain(OBJECTS, BROKERS, 1);
+        assertThatThrownBy(() -> scene.cluster.state().apply(drain)).hasMessageContaining("set archive=off");
+
+        ClusterState draining = scene.cluster
+                .state()
+                .apply(SettingsCommand.Configure.archiving(false))
+                .apply(drain);
+        assertThatThrownBy(() -> draining.apply(SettingsCommand.Configure.archiving(true)))
+                .hasMessageContaining("wait for that drain");
+    }
+
+    @Test
+    void historyThatWasDrainedToBrokersIsArchivedAfterwards() {
+        Scene scene = ClusterRecoveryTest.written(OBJECTS, 0);
+        scene.switchTo(BROKERS);
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
+        scene.until("the drain's end", () -> scene.cluster.state().backend(OBJECTS).drain() == null);
+        write(archiving(scene), 2);
+        loseEveryDisk(scene);
+
+        assertThat(scene.shard(0).chain().head()).isZero();
+        assertThat(gapStarts(scene)).containsExactly(3L);
     }
 
     @Test
