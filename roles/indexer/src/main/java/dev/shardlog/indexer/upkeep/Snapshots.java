@@ -310,7 +310,7 @@ public final class Snapshots {
         if (replaced == null
                 || !Bases.areKept(state)
                 || partition.shards().stream()
-                        .noneMatch(shard -> state.shard(shard).chain().gapAt(replaced.positionOf(shard)) != null)) {
+                        .noneMatch(shard -> mayHoldWritesOfGap(state, replaced, shard))) {
             return plain;
         }
         Map<String, Long> expected = new TreeMap<>();
@@ -318,6 +318,16 @@ public final class Snapshots {
         replaced.pin(state, expected, writes);
         expected.putAll(plain.expected());
         return new Command.Put(expected, writes, List.of());
+    }
+
+    /** Whether a snapshot lies in a gap of a shard, or beyond one that no base has passed. */
+    private static boolean mayHoldWritesOfGap(ClusterState state, Base snapshot, int shard) {
+        long position = snapshot.positionOf(shard);
+        return state.shard(shard).chain().gaps().stream()
+                .anyMatch(gap -> gap.contains(position)
+                        || (gap.to() <= position
+                                && Bases.decode(Bases.storedOf(state, snapshot.partition())).stream()
+                                        .noneMatch(base -> base.positionOf(shard) >= gap.to())));
     }
 
     private void abandon(List<String> keys) {
