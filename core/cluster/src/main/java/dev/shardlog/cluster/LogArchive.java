@@ -1,6 +1,7 @@
 package dev.shardlog.cluster;
 
 import dev.shardlog.runtime.Failure;
+
 /**
  * The setting {@code archive}. While it is on, the brokers' log is copied to the cluster's bucket.
  *
@@ -26,14 +27,16 @@ public final class LogArchive {
     /** A drain deletes each original from the bucket before its copy is packed, so brokers alone would have old writes. */
     static void checkDrainTo(ClusterState state, String backend) {
         if (isOn(state) && state.backend(backend).servedBy() == Role.BROKER) {
-            throw Failure.conflict("a drain to '" + backend
-                    + "' takes history out of the bucket; set archive=off first, and on again once the drain has ended");
+            throw Failure.conflict(
+                    "a drain to '" + backend
+                            + "' takes history out of the bucket; set archive=off first, and on again once the drain has ended");
         }
     }
 
     private static void requireNoDrainToBrokers(ClusterState state) {
         for (BackendSpec spec : state.backends().values()) {
-            if (spec.servedBy() == Role.BROKER && !state.drainingInto(spec.name()).isEmpty()) {
+            if (spec.servedBy() == Role.BROKER
+                    && !state.drainingInto(spec.name()).isEmpty()) {
                 throw Failure.conflict("a drain to '" + spec.name()
                         + "' is taking history out of the bucket; wait for that drain, or cancel it first");
             }

@@ -101,7 +101,8 @@ final class Copies {
         return soundBlocks(cluster, announced).findAny().isEmpty()
                 && history.records(shard).stream()
                         .filter(told -> told.position() >= open.start())
-                        .allMatch(told -> open.offsetOf(told.position()) < offsets.nextClearBit(0) && kept.stream().anyMatch(record -> isSame(record, told)));
+                        .allMatch(told -> open.offsetOf(told.position()) < offsets.nextClearBit(0)
+                                && kept.stream().anyMatch(record -> isSame(record, told)));
     }
 
     private static boolean isSame(LogRecord one, LogRecord other) {

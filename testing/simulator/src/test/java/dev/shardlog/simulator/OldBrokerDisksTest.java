@@ -1,6 +1,5 @@
 package dev.shardlog.simulator;
 
-import tools.jackson.databind.JsonNode;
 import static dev.shardlog.simulator.ClusterRecoveryTest.ANY_LOSS;
 import static dev.shardlog.simulator.ClusterRecoveryTest.NO_LOSS;
 import static dev.shardlog.simulator.ClusterRecoveryTest.losing;
@@ -29,6 +28,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** The metadata is lost, and two brokers return with old copies of their disks. */
 @Tag("slow")

@@ -1,9 +1,8 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.recovery.Declarations;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.cluster.Role;
+import dev.shardlog.recovery.Declarations;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;

@@ -1,9 +1,5 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.CopyCommand;
-import dev.shardlog.cluster.Command;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.shardlog.simulator.ClusterRecoveryTest.ANY_LOSS;
 import static dev.shardlog.simulator.ClusterRecoveryTest.NO_LOSS;
 import static dev.shardlog.simulator.ClusterRecoveryTest.losing;
@@ -11,7 +7,11 @@ import static dev.shardlog.simulator.ClusterRecoveryTest.start;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.SnapshotPointers;
@@ -103,7 +103,8 @@ final class SparePacksTest {
         Scene scene = ClusterRecoveryTest.written(OBJECTS, 0);
         scene.switchTo(BROKERS);
         scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
-        scene.until("the drain's end", () -> scene.cluster.state().backend(OBJECTS).drain() == null);
+        scene.until(
+                "the drain's end", () -> scene.cluster.state().backend(OBJECTS).drain() == null);
         write(archiving(scene), 2);
         loseEveryDisk(scene);
 

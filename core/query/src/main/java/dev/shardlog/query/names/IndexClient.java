@@ -1,11 +1,11 @@
 package dev.shardlog.query.names;
 
-import dev.shardlog.documents.mapping.AliasHistory;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Field;

@@ -309,8 +309,7 @@ public final class Snapshots {
                 state, partition, ElapsedTime.millis(state), around.metadata().nowMicros());
         if (replaced == null
                 || !Bases.areKept(state)
-                || partition.shards().stream()
-                        .noneMatch(shard -> mayHoldWritesOfGap(state, replaced, shard))) {
+                || partition.shards().stream().noneMatch(shard -> mayHoldWritesOfGap(state, replaced, shard))) {
             return plain;
         }
         Map<String, Long> expected = new TreeMap<>();

@@ -1,9 +1,5 @@
 package dev.shardlog.cli.load;
 
-import dev.shardlog.testkit.Ports;
-import dev.shardlog.node.local.ClusterFile;
-import dev.shardlog.node.config.ClusterOptions;
-import dev.shardlog.node.local.LocalCluster;
 import static dev.shardlog.client.api.HttpApi.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.local.ClusterFile;
+import dev.shardlog.node.local.LocalCluster;
+import dev.shardlog.testkit.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,11 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("slow")
 class ResumedLoadTest {
-    private static final Runnable NOTHING = () -> {};
-    private static final Runnable INTERRUPT = () -> {
-        throw new CancellationException();
-    };
-
     @TempDir
     Path dir;
 
@@ -65,8 +60,7 @@ class ResumedLoadTest {
     void rowsThatWentToAnotherIndexAreNotSkipped() throws Exception {
         LocalCluster cluster = LocalCluster.create(
                 dir,
-                ClusterOptions.DEFAULT.with(
-                        Map.of("port", Ports.block(), "shards", 2, "writers", 1, "indexers", 1)),
+                ClusterOptions.DEFAULT.with(Map.of("port", Ports.block(), "shards", 2, "writers", 1, "indexers", 1)),
                 LocalCluster.Lifetime.THIS_PROCESS);
         try {
             cluster.up();
@@ -83,22 +77,34 @@ class ResumedLoadTest {
         HttpApi api = client.http();
         await(api.call("PUT", "/v1", "{\"aliases\":{\"shop\":{}}}"));
         await(api.call("PUT", "/v2", ""));
-        assertThatThrownBy(() -> load(client, file, new OneRow(() -> swap(api, "v1", "v2"), INTERRUPT)))
+        assertThatThrownBy(() ->
+                        load(client, file, new OneRow(() -> swap(api, "v1", "v2"), ResumedLoadTest::interrupt)))
                 .isInstanceOf(CancellationException.class);
         swap(api, "v2", "v1");
 
-        assertThat(load(client, file, new OneRow(NOTHING, NOTHING))).as("rows skipped").isZero();
-        assertThat(await(api.call("GET", "/v1/_doc/lamp", "")).path("found").asBoolean()).isTrue();
+        assertThat(load(client, file, new OneRow(() -> {}, () -> {})))
+                .as("rows skipped")
+                .isZero();
+        assertThat(await(api.call("GET", "/v1/_doc/lamp", "")).path("found").asBoolean())
+                .isTrue();
 
-        assertThatThrownBy(() -> load(client, file, new OneRow(NOTHING, INTERRUPT)))
+        assertThatThrownBy(() -> load(client, file, new OneRow(() -> {}, ResumedLoadTest::interrupt)))
                 .isInstanceOf(CancellationException.class);
-        assertThat(load(client, file, new OneRow(NOTHING, NOTHING))).as("rows skipped with no swap").isOne();
+        assertThat(load(client, file, new OneRow(() -> {}, () -> {})))
+                .as("rows skipped with no swap")
+                .isOne();
+    }
+
+    private static void interrupt() {
+        throw new CancellationException();
     }
 
     private static long load(ShardlogClient client, Path file, OneRow rows) throws IOException {
         IndexMapping target = new IndexMapping(client.http(), "shop", Loader.PATIENCE);
         target.fields();
-        return new ResumedLoad(client, target, "shop", file, rows).run(rows, false).resumed();
+        return new ResumedLoad(client, target, "shop", file, rows)
+                .run(rows, false)
+                .resumed();
     }
 
     private static void swap(HttpApi api, String from, String to) {
