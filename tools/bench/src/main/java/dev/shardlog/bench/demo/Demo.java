@@ -139,18 +139,24 @@ public final class Demo {
         out.println();
         for (Switches.Order order : report.orders()) {
             line(
-                    "  To %-8s all shards moved in %.2f s. Around its seal, the worst shard's p99 wait was %.0f ms.",
+                    "  To %-8s all shards moved in %s. Around its seal, the worst shard's p99 wait was %s.",
                     order.to() + ":",
-                    report.metric("switch_s." + order.id()),
-                    report.metric("join_worst_shard_p99_ms." + order.id()));
+                    time("%.2f s", report.metric("switch_s." + order.id())),
+                    time("%.0f ms", report.metric("join_worst_shard_p99_ms." + order.id())));
         }
         line(
-                "  With no switch, the same measure is %.0f ms on object storage and %.0f ms on the brokers.",
-                report.metric("steady_worst_shard_p99_ms.objects"), report.metric("steady_worst_shard_p99_ms.brokers"));
+                "  With no switch, the same measure is %s on object storage and %s on the brokers.",
+                time("%.0f ms", report.metric("steady_worst_shard_p99_ms.objects")),
+                time("%.0f ms", report.metric("steady_worst_shard_p99_ms.brokers")));
         line(
-                "  Queries took %.0f ms at p99, and %.1f%% failed. A consumer that slept through both switches",
-                report.metric("query_p99_ms"), 100 * report.metric("query_failed_fraction"));
-        line("  caught up in %.1f s.", report.metric("catch_up_s"));
+                "  Queries took %s at p99, and %.1f%% failed. A consumer that slept through both switches",
+                time("%.0f ms", report.metric("query_p99_ms")), 100 * report.metric("query_failed_fraction"));
+        line("  caught up in %s.", time("%.1f s", report.metric("catch_up_s")));
+    }
+
+    /** On a busy machine a metric may have had nothing to measure, or something that did not end. */
+    private static String time(String format, double value) {
+        return Double.isFinite(value) ? String.format(Locale.ROOT, format, value) : "an unknown time";
     }
 
     private boolean showPromises(Report report) {
