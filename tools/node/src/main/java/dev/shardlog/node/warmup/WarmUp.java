@@ -40,7 +40,8 @@ public final class WarmUp implements AutoCloseable {
 
     /**
      * The property that lets the warm-up go on after the node is ready, which spares the first searches their slow seconds. It is
-     * off in a casual local cluster, where it would cost each node up to a minute of CPU. See journal/jvm-defaults.md.
+     * off in a casual local cluster, where it would cost each node up to a minute of CPU. Turn it on where real searches
+     * follow a start, as {@code run} and {@code up --reserve-memory} do. See journal/jvm-defaults.md.
      */
     public static final String GOES_ON = "shardlog.longWarmUp";
 
