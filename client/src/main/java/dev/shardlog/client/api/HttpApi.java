@@ -1,9 +1,14 @@
 package dev.shardlog.client.api;
 
+import static dev.shardlog.client.api.Failover.DECLARE_LOST;
+import static dev.shardlog.client.api.Failover.DRY_RUN;
+import static dev.shardlog.client.api.Failover.JSON;
+import static dev.shardlog.client.api.Failover.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.client.api.Failover.Call;
 import dev.shardlog.host.HttpConnections;
 import dev.shardlog.host.Tls;
 import dev.shardlog.host.Trust;
@@ -15,15 +20,11 @@ import dev.shardlog.runtime.Principal;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntConsumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -43,52 +44,8 @@ public final class HttpApi implements AutoCloseable {
     public static final String BUSY = "busy";
     public static final String INDEXER = "indexer";
 
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final int MAX_ANSWERED_ATTEMPTS = 3;
-    private static final String JSON = "application/json";
-    private static final String DRY_RUN = "?dry_run";
-    private static final String DECLARE_LOST = "/_declare_lost";
-
-    /** The paths that take something other than a {@code GET}, and no order. */
-    private static final Pattern NO_ORDER = Pattern.compile(
-            "/_(doc|create|update|bulk|append|m?search|mget|count|refresh|export|rejections)([/?]|$)|/_log/producers([?]|$)");
-
-    /**
-     * What the copies of an order share.
-     *
-     * @param inDoubt whether one of them may have taken effect unheard
-     */
-    private record Copies(long asOf, AtomicBoolean inDoubt) {}
-
-    /**
-     * @param hedged whether it only reads, so that two nodes may have it at once
-     * @param copies null unless it is an order
-     */
-    private record Call(
-            String method,
-            String path,
-            byte[] body,
-            String accept,
-            Duration timeout,
-            boolean repeatable,
-            boolean hedged,
-            @Nullable Copies copies) {
-        Call(String method, String path, byte[] body, String accept, Duration timeout, boolean repeatable) {
-            this(method, path, body, accept, timeout, repeatable, false, null);
-        }
-
-        boolean polls() {
-            return timeout.compareTo(TIMEOUT) > 0;
-        }
-
-        Call as(Copies order) {
-            return new Call(method, path, body, accept, timeout, repeatable, hedged, order);
-        }
-    }
-
     private final HttpConnections http;
-    private final Endpoints endpoints;
-    private final ReadPace pace = new ReadPace();
+    private final Failover failover;
 
     /** Takes the base URLs of any of the writers and indexers. */
     public HttpApi(List<URI> urls, String token) {
@@ -108,8 +65,8 @@ public final class HttpApi implements AutoCloseable {
         }
         this.http = new HttpConnections("https".equals(urls.getFirst().getScheme()) ? Tls.client(trust) : Tls.OFF);
         try {
-            this.endpoints = new Endpoints(
-                    urls.stream().map(url -> new Endpoint(http, url, token)).toList());
+            this.failover = new Failover(new Endpoints(
+                    urls.stream().map(url -> new Endpoint(http, url, token)).toList()));
         } catch (Failure wrongUrl) {
             http.close();
             throw wrongUrl;
@@ -232,7 +189,7 @@ public final class HttpApi implements AutoCloseable {
     /** If its outcome is unknown, revoke the name and create it again: the cluster tells a token only once. */
     public CompletableFuture<TokenList.Created> createToken(String name, List<Principal.Right> rights) {
         byte[] body = ApiJson.encode(new TokenList.Grant(rights));
-        return send(new Call("PUT", "/_tokens/" + escape(name), body, JSON, TIMEOUT, false))
+        return failover.send(new Call("PUT", "/_tokens/" + escape(name), body, JSON, TIMEOUT, false))
                 .thenApply(answer -> ApiJson.decode(answer, TokenList.Created.class));
     }
 
@@ -310,7 +267,7 @@ public final class HttpApi implements AutoCloseable {
     public CompletableFuture<LogPage> read(int shard, long from, int limit, Duration wait) {
         String path = "/_log/shards/" + shard + "/records?from=" + from + "&limit=" + limit + "&wait=" + wait.toMillis()
                 + "ms";
-        return send(new Call("GET", path, new byte[0], LogPage.MEDIA_TYPE, TIMEOUT.plus(wait), true))
+        return failover.send(new Call("GET", path, new byte[0], LogPage.MEDIA_TYPE, TIMEOUT.plus(wait), true))
                 .thenApply(LogPage::unpack);
     }
 
@@ -321,7 +278,7 @@ public final class HttpApi implements AutoCloseable {
 
     /** A page of one part of an export, as JSON Lines. Pages are read in turn from 0, and the last is empty. */
     public CompletableFuture<byte[]> exportPage(String part, int page) {
-        return send(
+        return failover.send(
                 new Call("GET", "/_log/exports/" + escape(part) + "?page=" + page, new byte[0], JSON, TIMEOUT, true));
     }
 
@@ -376,7 +333,7 @@ public final class HttpApi implements AutoCloseable {
     }
 
     private CompletableFuture<JsonNode> raw(String method, String path, String body, boolean reads) {
-        return send(new Call(method, path, body.getBytes(UTF_8), JSON, TIMEOUT, reads, reads, null))
+        return failover.send(new Call(method, path, body.getBytes(UTF_8), JSON, TIMEOUT, reads, reads, null))
                 .thenApply(answer ->
                         answer.length == 0 ? ApiJson.MAPPER.missingNode() : ApiJson.decode(answer, JsonNode.class));
     }
@@ -387,125 +344,7 @@ public final class HttpApi implements AutoCloseable {
 
     private <T> CompletableFuture<T> json(String method, String path, @Nullable Object body, Class<T> type) {
         byte[] bytes = body == null ? new byte[0] : ApiJson.encode(body);
-        return send(new Call(method, path, bytes, JSON, TIMEOUT, true))
+        return failover.send(new Call(method, path, bytes, JSON, TIMEOUT, true))
                 .thenApply(answer -> ApiJson.decode(answer, type));
-    }
-
-    private CompletableFuture<byte[]> send(Call call) {
-        String path = call.path();
-        return call.method().equals("GET")
-                        || call.method().equals("HEAD")
-                        || path.endsWith(DRY_RUN)
-                        || NO_ORDER.matcher(path).find()
-                ? spread(call)
-                : order(call, System.nanoTime());
-    }
-
-    /** An order that is overtaken is given anew, unless it could then take effect twice. */
-    private CompletableFuture<byte[]> order(Call call, long startNs) {
-        // Declaring a member lost may be what the metadata waits for.
-        String path = "/_cluster/version" + (call.path().endsWith(DECLARE_LOST) ? "?local" : "");
-        return json("GET", path, null, MetadataVersion.class).thenCompose(read -> {
-            Copies copies = new Copies(read.version(), new AtomicBoolean());
-            return spread(call.as(copies)).exceptionallyCompose(error -> {
-                if (!isOvertaken(Failure.of(error))) {
-                    return failedFuture(error);
-                }
-                if (copies.inDoubt().get()) {
-                    throw Failure.unknown("the order got no answer, and another about the same thing has landed since;"
-                            + " it may have taken effect before that one, and cannot any more");
-                }
-                return System.nanoTime() - startNs < TIMEOUT.toNanos() ? order(call, startNs) : failedFuture(error);
-            });
-        });
-    }
-
-    private static boolean isOvertaken(Failure failure) {
-        return failure.label().equals(Failure.OVERTAKEN);
-    }
-
-    private CompletableFuture<byte[]> spread(Call call) {
-        List<Endpoint> order = call.hedged() ? endpoints.forRead() : endpoints.inTurn();
-        long startNs = System.nanoTime();
-        AtomicBoolean ended = new AtomicBoolean();
-        CompletableFuture<byte[]> answer =
-                attempt(call, order, MAX_ANSWERED_ATTEMPTS, ended).whenComplete((body, error) -> ended.set(true));
-        return call.hedged() ? answer.whenComplete((body, error) -> pace.ended(System.nanoTime() - startNs)) : answer;
-    }
-
-    /** Tries every node that cannot be reached, but only a few that refuse, so as not to multiply an overload. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Each outcome reaches the result.
-    private CompletableFuture<byte[]> attempt(Call call, List<Endpoint> order, int refusalsLeft, AtomicBoolean ended) {
-        Endpoint endpoint = order.getFirst();
-        List<Endpoint> rest = order.subList(1, order.size());
-        Map<String, String> headers = new HashMap<>(Map.of("Accept", call.accept(), "Content-Type", JSON));
-        Copies copies = call.copies();
-        if (copies != null) {
-            headers.put(MetadataVersion.HEADER, Long.toString(copies.asOf()));
-        }
-        CompletableFuture<byte[]> result = new CompletableFuture<>();
-        CompletableFuture<Done> ownEnded = new CompletableFuture<>();
-        AtomicBoolean movedOn = new AtomicBoolean();
-        IntConsumer moveOn = refusals -> {
-            if (!ended.get() && movedOn.compareAndSet(false, true)) {
-                endpoints.demote(endpoint);
-                attempt(call, rest, refusals, ended).whenComplete((body, error) -> {
-                    if (error == null) {
-                        result.complete(body);
-                    } else if (Failure.of(error).kind() == Failure.Kind.NOT_FOUND) {
-                        // That is an answer too, where other failures may be the other node's own.
-                        result.completeExceptionally(error);
-                    } else {
-                        // A node that had only stalled may still answer.
-                        ownEnded.thenRun(() -> result.completeExceptionally(error));
-                    }
-                });
-            }
-        };
-        long sentNs = System.nanoTime();
-        if (call.hedged()) {
-            endpoint.reads.begin(sentNs);
-        }
-        endpoint.send(
-                        endpoint.request(call.method(), call.path(), headers, call.body()),
-                        call.timeout(),
-                        rest.isEmpty(),
-                        call.polls(),
-                        () -> !ended.get())
-                .handle((response, error) -> {
-                    if (call.hedged()) {
-                        endpoint.reads.end();
-                    }
-                    if (error == null && response.status() / 100 == 2) {
-                        return result.complete(response.body());
-                    }
-                    Failure failure =
-                            error == null ? ApiError.failureOf(response.status(), response.body()) : Failure.of(error);
-                    if (copies != null && failure.kind() == Failure.Kind.UNKNOWN) {
-                        copies.inDoubt().set(true);
-                    }
-                    boolean again = !rest.isEmpty()
-                            && !isOvertaken(failure)
-                            && (error == null
-                                    ? failure.isTransient()
-                                            && call.repeatable()
-                                            && refusalsLeft > 1
-                                            && rest.getFirst().usable()
-                                    : call.repeatable() || failure.kind() != Failure.Kind.UNKNOWN);
-                    if (!again) {
-                        throw failure;
-                    }
-                    moveOn.accept(error == null ? refusalsLeft - 1 : refusalsLeft);
-                    return false;
-                })
-                .exceptionally(result::completeExceptionally)
-                .thenRun(() -> ownEnded.complete(Done.DONE));
-        if (call.hedged() && !rest.isEmpty()) {
-            endpoint.watchRead(
-                    result,
-                    () -> !movedOn.get() && pace.allowsHedge(System.nanoTime() - sentNs),
-                    () -> moveOn.accept(refusalsLeft));
-        }
-        return result;
     }
 }
