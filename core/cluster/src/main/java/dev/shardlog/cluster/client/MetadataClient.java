@@ -5,12 +5,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Eras;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Release;
-import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.Testimony;
@@ -18,45 +16,33 @@ import dev.shardlog.cluster.client.MemberSeeker.Served;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.cluster.feed.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.feed.MetadataProtocol.Delta;
-import dev.shardlog.cluster.feed.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.feed.MetadataProtocol.ListConditions;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.feed.MetadataProtocol.Outcome;
 import dev.shardlog.cluster.feed.MetadataProtocol.Refusal;
-import dev.shardlog.cluster.feed.MetadataProtocol.RelayCommands;
 import dev.shardlog.cluster.feed.MetadataProtocol.SyncState;
-import dev.shardlog.cluster.feed.StatePieces;
-import dev.shardlog.cluster.feed.Transfers;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Timings;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a copy of the {@link ClusterState} by applying the patches that the members ship, whether on the feed or with
- * the answer to a commit or a sync. Construct it on its loop; it starts to follow at once.
- *
- * <p>In a large cluster most nodes get the patches from a relay instead ({@link FeedTree}), and only versions from the
- * leader. A node whose relay does not deliver such a version at once goes back to the members for a while.
+ * A node's side of the metadata: it commits commands and reads the latest state, while a {@link StateFeed} keeps its copy of the
+ * {@link ClusterState} current. Construct it on its loop; it starts to follow at once.
  */
 public final class MetadataClient implements Metadata {
-    private static final Duration LONGEST_FETCH = Duration.ofSeconds(30);
     private static final int MAX_SYNC_ROUNDS = 4;
 
     private final Loop loop;
@@ -65,7 +51,6 @@ public final class MetadataClient implements Metadata {
     private final Timings timings;
     private final MemberSeeker seeker;
     private final Trigger syncRound;
-    private final GrowingTimeout fetchTimeout;
     private final Release release;
     private final ClientSession session;
     private final StateCopy copy;
@@ -74,20 +59,12 @@ public final class MetadataClient implements Metadata {
     private final SeenServer seenServer;
     private final PeerVersions peers;
     private final ConfirmedReads reads;
+    private final StateFeed feed;
     private final @Nullable MetadataClient sibling;
-    private volatile @Nullable Address relay;
 
     private long debtOnDisk = Long.MAX_VALUE;
-    private long avoidsRelayUntilNs;
-    private String name = "";
-
-    private Map<String, Member> listed = Map.of();
-    private volatile boolean reachable;
-    private long answeredNs;
-    private List<Address> members;
     private int syncRounds;
     private @Nullable CompletableFuture<ClusterState> nextSync;
-    private @Nullable CompletableFuture<ClusterState> fetching;
 
     public MetadataClient(Loop loop, Network network, List<Address> members) {
         this(loop, network, members, Release.CURRENT);
@@ -95,7 +72,7 @@ public final class MetadataClient implements Metadata {
 
     public MetadataClient(Loop loop, Network network, List<Address> members, Release release) {
         this(loop, network, members, release, null);
-        loop.execute(this::follow);
+        loop.execute(feed::follow);
     }
 
     /** For another loop of the process that runs {@code sibling}, whose states it takes over instead of following. */
@@ -119,14 +96,11 @@ public final class MetadataClient implements Metadata {
         this.loop = loop;
         this.network = network;
         this.configured = List.copyOf(members);
-        this.members = configured;
         this.timings = loop.timings();
         this.seeker = new MemberSeeker(loop, network, configured);
         this.syncRound =
                 new Trigger(loop, sibling == null ? Duration.ZERO : MetadataProtocol.READ_GAP, this::startSyncRound);
-        this.fetchTimeout = new GrowingTimeout(loop, timings.metadataCall().dividedBy(4), LONGEST_FETCH);
         this.sibling = sibling;
-        this.avoidsRelayUntilNs = loop.nowNs();
         this.release = release;
         this.session = new ClientSession(loop);
         this.copy = new StateCopy(loop, release);
@@ -135,10 +109,8 @@ public final class MetadataClient implements Metadata {
         this.seenServer = sibling == null ? new SeenServer(loop, network, copy) : sibling.seenServer;
         this.peers = new PeerVersions(loop, network, copy, release);
         this.reads = new ConfirmedReads(loop, copy, peers);
-        copy.onChange(this::noticeMembers);
-        loop.every(
-                timings.feedPoll(),
-                () -> reachable = reachable && !loop.hasElapsed(answeredNs, timings.metadataSilence()));
+        this.feed = new StateFeed(
+                loop, network, configured, seeker, release, copy, witness, sibling == null ? null : sibling.feed);
     }
 
     @Override
@@ -162,10 +134,10 @@ public final class MetadataClient implements Metadata {
         // A command says which version its sender knew, and one that knew none could be of any age.
         CompletableFuture<ClusterState> known = state().isCreated()
                 ? completedFuture(state())
-                : seeker.call(new SyncState(0), patience).thenCompose(this::absorb);
+                : seeker.call(new SyncState(0), patience).thenCompose(feed::absorb);
         return known.thenCompose(seen -> {
             release.requireAllowed(command, seen);
-            long since = since();
+            long since = feed.since();
             return session.issue(
                             (stamp, limit) -> seeker.call(new CommitCommand(command, stamp, since), limit),
                             seen.version(),
@@ -176,7 +148,10 @@ public final class MetadataClient implements Metadata {
                         return loop.within(
                                         patience,
                                         "fetching the metadata",
-                                        confirm(new Served<>(served.member(), outcome.delta()), since, seen.version())
+                                        feed.confirm(
+                                                        new Served<>(served.member(), outcome.delta()),
+                                                        since,
+                                                        seen.version())
                                                 .thenCompose(now ->
                                                         judgesNode(command) ? completedFuture(now) : handOver(now)))
                                 .thenCompose(now ->
@@ -257,7 +232,7 @@ public final class MetadataClient implements Metadata {
 
     @Override
     public boolean reachable() {
-        return reachable || (sibling != null && sibling.reachable);
+        return feed.reachable();
     }
 
     @Override
@@ -295,8 +270,8 @@ public final class MetadataClient implements Metadata {
      * refused if any member finds that one running on a sound disk.
      */
     public CompletableFuture<List<Address>> declareLost(Address member) {
-        if (!members.contains(member) && state().isCreated()) {
-            return failedFuture(Failure.invalid(member + " is no metadata member; they are " + members));
+        if (!members().contains(member) && state().isCreated()) {
+            return failedFuture(Failure.invalid(member + " is no metadata member; they are " + members()));
         }
         return queries().declareLost(member);
     }
@@ -321,28 +296,15 @@ public final class MetadataClient implements Metadata {
 
     /** Takes the place of this node in the {@link FeedTree}. */
     void relayAs(String node) {
-        name = node;
-        network.serve(RelayCommands.class, request -> {
-            if (!reachable) {
-                throw Failure.retryable(name + " hears no metadata leader");
-            }
-            return copy.recent().poll(request.since());
-        });
+        feed.relayAs(node);
     }
 
     List<Address> members() {
-        return members;
+        return feed.members();
     }
 
-    /** If the answer shows a version that the feed does not bring at once, it is fetched from that member. */
     CompletableFuture<Done> heartbeat(Address member, NodeHeartbeat beat) {
-        return seeker.ping(member, beat).thenApply(delta -> {
-            noteAnswer(delta);
-            if (delta.version() > state().version()) {
-                loop.detach(awaitFeed(delta.version(), () -> catchUp(member, delta.version(), false)));
-            }
-            return Done.DONE;
-        });
+        return feed.heartbeat(member, beat);
     }
 
     /**
@@ -369,7 +331,7 @@ public final class MetadataClient implements Metadata {
     }
 
     private MemberQueries queries() {
-        return new MemberQueries(network, timings, members);
+        return new MemberQueries(network, timings, members());
     }
 
     /** Takes only the calls made so far: a later one might have to see a commit that this round misses. */
@@ -381,7 +343,7 @@ public final class MetadataClient implements Metadata {
         nextSync = null;
         syncRounds++;
         long known = state().version();
-        long since = since();
+        long since = feed.since();
         // The gateways of a large cluster read more often than one member could answer, so they spread over all.
         CompletableFuture<Served<Delta>> read = sibling != null && since == MetadataProtocol.VERSION_ONLY
                 ? seeker.callAny(new SyncState(since), timings.metadataCall())
@@ -394,160 +356,8 @@ public final class MetadataClient implements Metadata {
                                 syncRound.request();
                             }
                         })
-                        .thenCompose(delta -> confirm(delta, since, known)),
+                        .thenCompose(delta -> feed.confirm(delta, since, known)),
                 round::complete,
                 round::completeExceptionally);
-    }
-
-    private void follow() {
-        Address from = trustedRelay();
-        if (from == null) {
-            loop.when(
-                    seeker.poll(new FollowCommands(state().version(), testimony()))
-                            .thenCompose(this::absorb),
-                    now -> follow(),
-                    failure -> {
-                        learnMembers();
-                        loop.schedule(timings.metadataHedge(), this::follow);
-                    });
-            return;
-        }
-        loop.after(
-                network.call(
-                                from,
-                                new RelayCommands(state().version()),
-                                timings.feedPoll().plus(timings.metadataHedge()))
-                        .whenComplete((delta, error) -> {
-                            if (error != null || !copy.apply(delta)) {
-                                avoidRelay();
-                            }
-                        }),
-                this::follow);
-    }
-
-    /** With no state yet, it may know only one member, while the others wait to hear from it before they elect a leader. */
-    private void learnMembers() {
-        if (!state().isCreated()) {
-            loop.detach(queries().listed().thenAccept(named -> {
-                if (!state().isCreated()) {
-                    members = Stream.concat(configured.stream(), named.stream())
-                            .distinct()
-                            .toList();
-                    seeker.setMembers(members);
-                }
-            }));
-        }
-    }
-
-    private @Nullable Address trustedRelay() {
-        if (loop.nowNs() - avoidsRelayUntilNs < 0) {
-            return null;
-        }
-        return sibling == null ? relay : sibling.relay;
-    }
-
-    private void avoidRelay() {
-        avoidsRelayUntilNs = loop.nowNs() + timings.metadataCall().toNanos();
-    }
-
-    /** The version after which the leader's answer should carry the patches. */
-    private long since() {
-        return trustedRelay() == null ? state().version() : MetadataProtocol.VERSION_ONLY;
-    }
-
-    /** As {@link #reach}, but it fails if that leader is of another history, or behind what was {@code known} before it was asked. */
-    private CompletableFuture<ClusterState> confirm(Served<Delta> served, long since, long known) {
-        Seen answered = new Seen(served.answer().version(), served.answer().era());
-        return reach(served, since).thenApply(now -> {
-            if (answered.version() < known || !Eras.includes(now, answered)) {
-                throw witness.objectTo(served.member());
-            }
-            return now;
-        });
-    }
-
-    /** Completes once {@link #state} has reached the version in the leader's answer to a request with {@code since}. */
-    private CompletableFuture<ClusterState> reach(Served<Delta> served, long since) {
-        Delta delta = served.answer();
-        if (since != MetadataProtocol.VERSION_ONLY || delta.version() <= state().version()) {
-            return absorb(served);
-        }
-        noteAnswer(delta);
-        return awaitFeed(
-                delta.version(),
-                () -> seeker.call(new SyncState(state().version()), timings.metadataCall())
-                        .thenCompose(this::absorb));
-    }
-
-    private CompletableFuture<ClusterState> awaitFeed(long version, Supplier<CompletableFuture<ClusterState>> ifLate) {
-        return loop.within(timings.feedLag(), "the feed", copy.reaching(version))
-                .exceptionallyCompose(late -> {
-                    avoidRelay();
-                    return ifLate.get();
-                });
-    }
-
-    private void noteAnswer(Delta delta) {
-        seeker.noteLeader(delta.leader());
-        reachable = true;
-        answeredNs = loop.nowNs();
-    }
-
-    /** Completes once {@link #state} has reached the delta's version. */
-    private CompletableFuture<ClusterState> absorb(Served<Delta> served) {
-        Delta delta = served.answer();
-        noteAnswer(delta);
-        return catchUp(served.member(), delta.version(), !copy.apply(delta));
-    }
-
-    /** What is lacking may be large, so one step runs at a time, whoever waits for it. */
-    private CompletableFuture<ClusterState> catchUp(Address member, long version, boolean needsWhole) {
-        if (state().version() >= version) {
-            return completedFuture(state());
-        }
-        CompletableFuture<ClusterState> step = fetching;
-        if (step == null) {
-            step = needsWhole
-                    ? fetch(member, version)
-                    : fetchTimeout
-                            .call(allowed -> network.call(member, new FollowCommands(state().version(), null), allowed))
-                            .thenCompose(more -> copy.apply(more) ? completedFuture(state()) : fetch(member, version));
-            step = step.whenComplete((reached, error) -> fetching = null);
-            fetching = step;
-            loop.detach(step);
-        }
-        return step.thenCompose(reached -> catchUp(member, version, false));
-    }
-
-    private CompletableFuture<ClusterState> fetch(Address member, long atLeast) {
-        return StatePieces.fetch(Transfers.Source.at(network, member, fetchTimeout), atLeast, release)
-                .thenApply(whole -> {
-                    copy.install(whole);
-                    if (state().version() < whole.version()) {
-                        throw witness.objectTo(member);
-                    }
-                    return state();
-                });
-    }
-
-    /** The configuration only has to name one member that is still there. The others are learned from the state. */
-    private List<Address> addressesIn(ClusterState known) {
-        Set<Address> addresses = new LinkedHashSet<>(configured);
-        known.members().values().stream()
-                .filter(member -> known.hasLeft(member.name()))
-                .map(Member::address)
-                .forEach(addresses::remove);
-        known.members(Role.METADATA).forEach(member -> addresses.add(member.address()));
-        return addresses.isEmpty() ? configured : List.copyOf(addresses);
-    }
-
-    private void noticeMembers() {
-        ClusterState now = state();
-        if (!now.members().equals(listed)) {
-            listed = now.members();
-            members = addressesIn(now);
-            seeker.setMembers(members);
-            relay = FeedTree.relayOf(name, now);
-        }
     }
 }
