@@ -2,6 +2,7 @@ package dev.shardlog.index.columns;
 
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
+import dev.shardlog.index.postings.PlainPostings;
 import java.io.IOException;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.ImpactsEnum;
@@ -9,7 +10,6 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SlowImpactsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The postings of a keyword, made from its column. */
@@ -109,7 +109,7 @@ final class ColumnPostings extends Terms {
         return false;
     }
 
-    private final class Postings extends PostingsEnum {
+    private final class Postings extends PlainPostings {
         private final int start;
         private final int end;
         private int next;
@@ -151,21 +151,6 @@ final class ColumnPostings extends Terms {
         @Override
         public int nextPosition() {
             return -1;
-        }
-
-        @Override
-        public int startOffset() {
-            return -1;
-        }
-
-        @Override
-        public int endOffset() {
-            return -1;
-        }
-
-        @Override
-        public @Nullable BytesRef getPayload() {
-            return null;
         }
     }
 }

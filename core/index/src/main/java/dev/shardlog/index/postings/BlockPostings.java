@@ -1,13 +1,10 @@
 package dev.shardlog.index.postings;
 
 import java.io.IOException;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 
 /** A term's blocks as Lucene's postings. Frequencies and positions are unpacked only where they are asked for. */
-final class BlockPostings extends PostingsEnum {
+final class BlockPostings extends PlainPostings {
     private final FieldTerms field;
     private final BlockReader block;
     private boolean withPositions;
@@ -122,20 +119,5 @@ final class BlockPostings extends PostingsEnum {
     @Override
     public long cost() {
         return docFreq;
-    }
-
-    @Override
-    public int startOffset() {
-        return -1;
-    }
-
-    @Override
-    public int endOffset() {
-        return -1;
-    }
-
-    @Override
-    public @Nullable BytesRef getPayload() {
-        return null;
     }
 }

@@ -2,6 +2,7 @@ package dev.shardlog.index.text;
 
 import static dev.shardlog.index.text.FieldWords.high;
 
+import dev.shardlog.index.postings.PlainPostings;
 import java.io.IOException;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
@@ -99,7 +100,7 @@ final class FieldPostings extends Terms {
         }
     }
 
-    private final class Occurrences extends PostingsEnum {
+    private final class Occurrences extends PlainPostings {
         private final int start;
         private final int end;
         private int doc = -1;
@@ -155,21 +156,6 @@ final class FieldPostings extends Terms {
         @Override
         public long cost() {
             return (long) end - start;
-        }
-
-        @Override
-        public int startOffset() {
-            return -1;
-        }
-
-        @Override
-        public int endOffset() {
-            return -1;
-        }
-
-        @Override
-        public @Nullable BytesRef getPayload() {
-            return null;
         }
     }
 
