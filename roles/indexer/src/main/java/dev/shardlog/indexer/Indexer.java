@@ -186,10 +186,10 @@ public final class Indexer {
                 asked -> searchable(asked.targets(), true, Long.MAX_VALUE).thenApply(replicas -> Done.DONE));
         served.serve(
                 IndexerMessages.HoldShard.class,
-                hold -> hosted.ofShard(hold.shard()).replica().hold(hold.shard()));
+                hold -> hosted.ofShard(hold.shard()).replica().digests().hold(hold.shard()));
         served.serve(
                 IndexerMessages.DigestShard.class,
-                digest -> hosted.ofShard(digest.shard()).replica().digest(digest.shard(), digest.position()));
+                digest -> hosted.ofShard(digest.shard()).replica().digests().digest(digest.shard(), digest.position()));
         served.serve(
                 RejectionMessages.Count.class,
                 count -> hosted.byId(count.target().partition())

@@ -60,7 +60,9 @@ final class Stores {
     }
 
     static void refresh(IndexStore store, Applier applier, Rig rig) throws IOException {
-        for (SegmentJob job = store.freeze(1); job != null; job = store.freeze(1)) {
+        for (SegmentJob job = store.jobs().freeze(1);
+                job != null;
+                job = store.jobs().freeze(1)) {
             applier.install(job.build().get());
         }
         while (applier.apply(rig.state, List.of(), false).standing().installing()) {

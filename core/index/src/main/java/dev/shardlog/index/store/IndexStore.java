@@ -1,30 +1,23 @@
 package dev.shardlog.index.store;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.sources.DocumentKey;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One copy of a partition: its table of documents, its segments and its checkpoints. One thread, the <b>writer</b>, calls the
@@ -36,14 +29,10 @@ public final class IndexStore {
     public static final String FROM_LOG = "log";
 
     /** About a millisecond's work. */
-    private static final int INSTALLED_AT_ONCE = 512;
+    static final int INSTALLED_AT_ONCE = 512;
 
     /** Slices are so many times as large while the disk is bloated. Writes then wait for the merges that free it. */
     private static final int HURRIED = 4;
-
-    static final long LEAST_JOB_BYTES = 1 << 20;
-    private static final long MOST_JOB_BYTES = 32 << 20;
-    private static final int MOST_RELIEFS = 2;
 
     /** A checkpoint whose files stay until {@link #unpin}. */
     public record Pin(long[] positions, long documents, List<IndexFiles.Identity> files) {}
@@ -60,6 +49,7 @@ public final class IndexStore {
     private final SegmentBuilder builder;
     private final MergeRules rules;
     private final SegmentPlanner planner;
+    private final DueJobs jobs;
     private final Checkpoints checkpoints;
     private final Set<String> uninstalled = ConcurrentHashMap.newKeySet();
     private String lineage;
@@ -75,8 +65,6 @@ public final class IndexStore {
     private volatile long[] searchable;
     private volatile List<StoredSegment> segments = List.of();
     private volatile Set<String> setAside = Set.of();
-    private volatile long batchBytes;
-    private volatile boolean compact;
     private volatile boolean droppedSinceCheckpoint;
     private final AtomicLong savedAndDroppedBytes = new AtomicLong();
 
@@ -84,7 +72,6 @@ public final class IndexStore {
         this.options = options;
         this.columns = new LiveColumns(options.changedBytes());
         this.shown = new ShownDocuments(columns, options.changedBytes());
-        this.batchBytes = options.batchBytes();
         this.lineage = lineage;
         this.files = new SharedFiles(folder, options.seed());
         this.table = new DocumentTable(
@@ -95,6 +82,7 @@ public final class IndexStore {
         this.builder = new SegmentBuilder(files, columns);
         this.rules = new MergeRules(options.mostFieldsInMerge(), slackBytes());
         this.planner = new SegmentPlanner(files, builder, table, shown, pending, options.mostFieldsInMerge(), rules);
+        this.jobs = new DueJobs(this, options, table, shown, rules, planner);
         this.checkpoints = new Checkpoints(files, options.clusterId());
         this.opened = new long[options.shards().size()];
         this.searchable = opened;
@@ -138,33 +126,10 @@ public final class IndexStore {
      * furthest with it, or starts empty. Only when that is done does the folder get a checkpoint of these shards.
      */
     public static IndexStore regroup(CheckedFolder folder, StoreOptions options) throws IOException {
-        Map<String, Checkpoint> parents = new TreeMap<>();
-        for (String name : Checkpoint.namesIn(folder)) {
-            Checkpoint parent = Checkpoint.read(folder, name);
-            if (!parent.clusterId().equals(options.clusterId())) {
-                throw new IOException("the files are of cluster " + parent.clusterId());
-            }
-            parents.put(name, parent);
-        }
-        // A parent's lineage may change while copies are built, and those from before and after must not pass for
-        // equal.
-        String inherited = parents.values().stream()
-                .map(Checkpoint::lineage)
-                .filter(each -> !each.equals(FROM_LOG))
-                .sorted()
-                .collect(Collectors.joining(","));
-        String lineage = inherited.isEmpty()
-                ? FROM_LOG
-                : UUID.nameUUIDFromBytes(inherited.getBytes(StandardCharsets.UTF_8))
-                        .toString();
-        return filled(new IndexStore(folder, options, lineage), store -> {
-            Set<Integer> taken = new HashSet<>();
-            for (Map.Entry<String, Checkpoint> parent : parents.entrySet()) {
-                List<Integer> shards = options.shards().stream()
-                        .filter(shard -> parent.getValue().isFurthestWith(shard, parents.values()))
-                        .filter(taken::add)
-                        .toList();
-                store.restore(parent.getValue(), parent.getKey(), shards, false);
+        List<Parent> parents = Parent.allIn(folder, options);
+        return filled(new IndexStore(folder, options, Parent.lineageOf(parents)), store -> {
+            for (Parent parent : parents) {
+                store.restore(parent.checkpoint(), parent.name(), parent.shards(), false);
             }
             store.startOver();
         });
@@ -189,7 +154,7 @@ public final class IndexStore {
     private void restore(Checkpoint checkpoint, String name, List<Integer> shards, boolean whole) throws IOException {
         // A partition's parents are still open on this node. Its own checkpoint may be a little over the budget.
         shown.limitChanges(whole ? options.changedBytes() + options.changedBytes() / 4 : options.changedBytes() / 4);
-        RestoredRows rows = new RestoredRows(table, shown, this::relieveAtOnce);
+        RestoredRows rows = new RestoredRows(table, shown, jobs::relieveAtOnce);
         checkpoints.restore(
                 checkpoint, name, shards, new Checkpoints.Target(builder, shown, pending, rows, options), whole);
         rows.finish();
@@ -303,7 +268,7 @@ public final class IndexStore {
         shown.publish();
         if (!dropped.isEmpty() || segments.size() != shown.segments().size()) {
             segments = shown.segments().stream().map(segment -> segment.stored).toList();
-            compact = false;
+            jobs.noteSegmentsChanged();
         }
         if (!dropped.isEmpty()) {
             droppedSinceCheckpoint = true;
@@ -347,91 +312,9 @@ public final class IndexStore {
         return tally;
     }
 
-    /**
-     * Hands out pending documents that no job has, oldest first and up to about so many bytes. Null if there are none, or if
-     * merges have to catch up first. This and the other jobs need all that is applied to be published.
-     */
-    public @Nullable SegmentJob freeze(long bytes) {
-        return freeze(bytes, batchBytes());
-    }
-
-    /** The same, but only until indexing them takes about so much heap. */
-    public @Nullable SegmentJob freeze(long bytes, long heapBytes) {
-        return planner.isCrowded()
-                ? null
-                : planner.freeze(
-                        Math.clamp(bytes, LEAST_JOB_BYTES, MOST_JOB_BYTES), heapBytes, byShard(tally.positions()));
-    }
-
-    /** See {@link StoreOptions#batchBytes}. */
-    public long batchBytes() {
-        return batchBytes;
-    }
-
-    /**
-     * Lowers the budgets of its options, or raises them to those again. Changes that are over theirs get indexed or merged, and
-     * writes do not wait for that. Any thread may call.
-     */
-    public void limit(long mostChangedBytes, long mostBatchBytes) {
-        shown.limitChanges(Math.min(mostChangedBytes, options.changedBytes()));
-        batchBytes = Math.min(mostBatchBytes, options.batchBytes());
-    }
-
-    /** Null if none is due, or none is much smaller than those that are running. */
-    public @Nullable SegmentJob nextMerge() throws IOException {
-        return nextMerge(Long.MAX_VALUE);
-    }
-
-    /** The same, of those that write at most so many bytes. One that frees a bloated disk may write any number. */
-    public @Nullable SegmentJob nextMerge(long mostBytes) throws IOException {
-        SegmentJob job =
-                merge(planner.dueReclaim(rules.isBloated(shown.segments()) ? Long.MAX_VALUE : mostBytes), true);
-        long budget = shown.mostChangedBytes();
-        if (job == null && budget < options.changedBytes()) {
-            job = merge(planner.dueUnloading(budget + options.changedBytes() / 8), false);
-        }
-        return job != null || mostBytes == 0 ? job : merge(planner.dueMerge(mostBytes, budget), false);
-    }
-
-    /**
-     * A merge that frees the memory of fields. Null if there is none, or another merge is running.
-     *
-     * @param urgent whether to take one that frees few for its cost
-     */
-    public @Nullable SegmentJob nextCompaction(boolean urgent) throws IOException {
-        if (compact || planner.isMerging()) {
-            return null;
-        }
-        Compaction best = planner.bestCompaction();
-        compact = best.segments().isEmpty();
-        return urgent || best.freed() >= best.written() / 2 ? merge(best.segments(), false) : null;
-    }
-
-    /** Whether {@link #nextCompaction} has found nothing to merge among the present segments. Any thread may call. */
-    public boolean isCompact() {
-        return compact;
-    }
-
-    private @Nullable SegmentJob merge(List<TableSegment> inputs, boolean reclaims) throws IOException {
-        if (inputs.isEmpty()) {
-            return null;
-        }
-        shown.publish();
-        return planner.merge(inputs, reclaims, acquire(), byShard(searchable));
-    }
-
-    /** Whether changed rows have gone well past the point at which {@link #nextRelief} begins, here or on another copy. */
-    public boolean isOverdueForRelief() {
-        return shown.changedBytes() >= shown.mostChangedBytes() * 0.96;
-    }
-
-    /** Indexes changed documents again. Null unless their rows have nearly used up their memory. */
-    public @Nullable SegmentJob nextRelief() throws IOException {
-        return shown.changedBytes() < shown.mostChangedBytes() * MergeRules.RELIEVED_FROM
-                        || planner.reliefsRunning() >= MOST_RELIEFS
-                        || planner.isCrowded()
-                ? null
-                : relief();
+    /** Any thread may call. */
+    public DueJobs jobs() {
+        return jobs;
     }
 
     /** The indexes that have documents {@linkplain Schema#SET_ASIDE set aside}, and so cannot be searched. Any thread may call. */
@@ -439,28 +322,7 @@ public final class IndexStore {
         return setAside;
     }
 
-    /** Indexes some of those documents with their fields. Null if none fits. */
-    public @Nullable SegmentJob bringBack(Width room) throws IOException {
-        return planner.isCrowded() ? null : planner.bringBack(room, batchBytes(), byShard(searchable));
-    }
-
-    private @Nullable SegmentJob relief() throws IOException {
-        return planner.relieve(
-                Math.min(options.pendingBytes() / 4, 8 * LEAST_JOB_BYTES),
-                batchBytes() / MOST_RELIEFS,
-                byShard(searchable));
-    }
-
-    /** It installs no other segment, which could take a document whose changed row is yet to be restored. */
-    private void relieveAtOnce() throws IOException {
-        TableSegment built = shown.add(requireNonNull(relief()).build().get());
-        while (!built.isInstalled()) {
-            var _ = table.offer(built, INSTALLED_AT_ONCE);
-        }
-        planner.noteInstalled(built.stored.id());
-    }
-
-    private Map<Integer, Long> byShard(long[] positions) {
+    Map<Integer, Long> byShard(long[] positions) {
         Map<Integer, Long> byShard = new TreeMap<>();
         IntStream.range(0, positions.length)
                 .forEach(slot -> byShard.put(options.shards().get(slot), positions[slot]));
@@ -504,7 +366,7 @@ public final class IndexStore {
                 uninstalled.remove(next.stored.id());
                 planner.noteInstalled(next.stored.id());
                 pending.recount();
-                compact = false;
+                jobs.noteSegmentsChanged();
             }
         }
     }

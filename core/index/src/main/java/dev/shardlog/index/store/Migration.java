@@ -80,7 +80,7 @@ record Migration(IndexStore store, StoreOptions options) {
     }
 
     private void indexIfDue() throws IOException {
-        if (store.pendingBytes() >= Math.max(IndexStore.LEAST_JOB_BYTES, options.pendingBytes())) {
+        if (store.pendingBytes() >= Math.max(DueJobs.LEAST_JOB_BYTES, options.pendingBytes())) {
             indexPending();
         }
     }
@@ -91,7 +91,9 @@ record Migration(IndexStore store, StoreOptions options) {
         int cores = Runtime.getRuntime().availableProcessors();
         long share = store.pendingBytes() / cores;
         long heap = options.batchBytes() / cores;
-        for (SegmentJob job = store.freeze(share, heap); job != null; job = store.freeze(share, heap)) {
+        for (SegmentJob job = store.jobs().freeze(share, heap);
+                job != null;
+                job = store.jobs().freeze(share, heap)) {
             jobs.add(job);
         }
         while (!jobs.isEmpty()) {
@@ -103,7 +105,7 @@ record Migration(IndexStore store, StoreOptions options) {
             }
             store.publish(store.positions());
             store.deleteUnusedFiles();
-            SegmentJob merge = store.nextMerge();
+            SegmentJob merge = store.jobs().nextMerge();
             jobs = merge == null ? List.of() : List.of(merge);
         }
     }

@@ -23,9 +23,9 @@ public final class ScratchStore implements AutoCloseable {
     public void makeRoom() throws IOException {
         while (store.isFull()) {
             store.publish(store.positions());
-            SegmentJob job = store.nextMerge();
-            job = job != null ? job : store.nextRelief();
-            job = job != null ? job : store.freeze(Long.MAX_VALUE);
+            SegmentJob job = store.jobs().nextMerge();
+            job = job != null ? job : store.jobs().nextRelief();
+            job = job != null ? job : store.jobs().freeze(Long.MAX_VALUE);
             if (job == null) {
                 throw new IOException("a scratch store is full, and has nothing to write");
             }

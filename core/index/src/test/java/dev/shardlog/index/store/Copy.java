@@ -87,7 +87,7 @@ final class Copy {
 
     /** Starts to index some of the documents that are set aside. */
     void bringBack() throws IOException {
-        take(store.bringBack(new Width(1 << 20, 0)));
+        take(store.jobs().bringBack(new Width(1 << 20, 0)));
     }
 
     /** Loses all that the last checkpoint lacks. */
@@ -137,9 +137,9 @@ final class Copy {
                 store.publish(applied);
             }
             store.publish(applied);
-            take(store.freeze(0));
-            take(store.nextMerge());
-            take(store.nextRelief());
+            take(store.jobs().freeze(0));
+            take(store.jobs().nextMerge());
+            take(store.jobs().nextRelief());
         } while (!jobs.isEmpty());
     }
 

@@ -70,11 +70,13 @@ class DiskUseTest {
         }
         store.installSome();
         store.publish(new long[] {position});
-        SegmentJob refresh = store.freeze(0);
+        SegmentJob refresh = store.jobs().freeze(0);
         if (refresh != null) {
             store.install(refresh.build().get());
         }
-        for (SegmentJob merge = store.nextMerge(mergeBytes); merge != null; merge = store.nextMerge(mergeBytes)) {
+        for (SegmentJob merge = store.jobs().nextMerge(mergeBytes);
+                merge != null;
+                merge = store.jobs().nextMerge(mergeBytes)) {
             store.install(merge.build().get());
         }
     }

@@ -65,7 +65,7 @@ class IndexStoreTest {
         Copy copy = copy(1 << 20);
         write(copy, lamp("edition 0", 1));
         for (int edition = 0; edition < 3; edition++) {
-            SegmentJob refresh = copy.store.freeze(0);
+            SegmentJob refresh = copy.store.jobs().freeze(0);
             long[] frozenAt = copy.applied.clone();
             write(copy, lamp("edition " + (edition + 1), 1));
             copy.store.install(refresh.build().get());
@@ -87,8 +87,8 @@ class IndexStoreTest {
         SegmentJob merge = null;
         for (int n = 0; merge == null; n++) {
             write(copy, Write.set("shop", "id-" + n, "{\"price\":2}"));
-            assertThat(copy.store.nextRelief()).isNull();
-            merge = copy.store.nextMerge();
+            assertThat(copy.store.jobs().nextRelief()).isNull();
+            merge = copy.store.jobs().nextMerge();
         }
         copy.take(merge);
         copy.settle();

@@ -22,26 +22,27 @@ class MergeRulesTest {
 
     @Test
     void narrowSegmentsAreMergedManyAtATime() throws IOException {
-        assertThat(filled(10, 100_000).nextMerge().build().get().documents()).isEqualTo(SEGMENTS);
+        assertThat(filled(10, 100_000).jobs().nextMerge().build().get().documents())
+                .isEqualTo(SEGMENTS);
     }
 
     @Test
     void wideSegmentsAreMergedTwoAtATime() throws IOException {
-        assertThat(filled(9_000, 100_000).nextMerge().fields()).isBetween(18_000L, 18_100L);
+        assertThat(filled(9_000, 100_000).jobs().nextMerge().fields()).isBetween(18_000L, 18_100L);
     }
 
     @Test
     void segmentsThatTheHeapCannotMergeStay() throws IOException {
-        assertThat(filled(1_000, 1_500).nextMerge()).isNull();
+        assertThat(filled(1_000, 1_500).jobs().nextMerge()).isNull();
     }
 
     @Test
     void aMergeWaitsUntilItsCopyMayWriteThatMuch() throws IOException {
         IndexStore store = filled(10, 100_000);
 
-        assertThat(store.nextMerge(store.tally().bytes() - 1)).isNull();
-        assertThat(store.nextMerge(store.tally().bytes())).isNotNull();
-        assertThat(store.nextMerge()).as("its segments are taken").isNull();
+        assertThat(store.jobs().nextMerge(store.tally().bytes() - 1)).isNull();
+        assertThat(store.jobs().nextMerge(store.tally().bytes())).isNotNull();
+        assertThat(store.jobs().nextMerge()).as("its segments are taken").isNull();
     }
 
     /** Each segment is one document with so many fields. */
@@ -62,7 +63,7 @@ class MergeRulesTest {
             String id = "id-" + position;
             store.documents().put(0, mapping, id, new Document(id, 1, position, source));
             store.publish(applied);
-            store.install(store.freeze(0).build().get());
+            store.install(store.jobs().freeze(0).build().get());
             store.installSome();
             store.publish(applied);
         }

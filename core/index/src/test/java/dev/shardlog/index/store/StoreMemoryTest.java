@@ -94,7 +94,7 @@ class StoreMemoryTest {
     void aBudgetThatIsLowered(int fields) throws Exception {
         Copy large = changedOnALargerHeap(fields);
 
-        large.store.limit(BUDGET, BUDGET);
+        large.store.jobs().limit(BUDGET, BUDGET);
 
         assertThat(large.store.isFull()).isFalse();
         large.settle();
@@ -123,12 +123,12 @@ class StoreMemoryTest {
             history.append(Write.upsert("shop", "id-" + n, "{\"stock\":0,\"note\":\"" + "x".repeat(500) + "\"}"));
             if (n % 25 == 24) {
                 parent.apply(Integer.MAX_VALUE);
-                parent.store.install(parent.store.freeze(0).build().get());
+                parent.store.install(parent.store.jobs().freeze(0).build().get());
                 parent.store.installSome();
             }
         }
         parent.apply(0);
-        parent.store.install(parent.store.nextMerge().build().get());
+        parent.store.install(parent.store.jobs().nextMerge().build().get());
         for (int n = 0; n < 200; n++) {
             history.append(Write.add("shop", "id-" + n, "{\"stock\":1}"));
         }
@@ -193,7 +193,7 @@ class StoreMemoryTest {
         Copy copy = copy(members(50, n -> "\"f" + n + "\":{\"type\":\"keyword\",\"fields\":" + others + "}"));
         fill(copy, 1, doc -> members(50, n -> "\"f" + n + "\":\"v\""));
 
-        assertThat(copy.store.freeze(0).fields()).isEqualTo(50 * 9);
+        assertThat(copy.store.jobs().freeze(0).fields()).isEqualTo(50 * 9);
     }
 
     @Test
@@ -203,9 +203,9 @@ class StoreMemoryTest {
         int words = 2500;
         fill(copy, 200, doc -> "{\"body\":\"" + "1 ".repeat(words) + "\"}");
 
-        StoredSegment built = copy.store.freeze(0).build().get();
+        StoredSegment built = copy.store.jobs().freeze(0).build().get();
 
         long heapOfWords = 9L * built.documents() * words * 2 * Long.BYTES;
-        assertThat(heapOfWords).isLessThan(copy.store.batchBytes());
+        assertThat(heapOfWords).isLessThan(copy.store.jobs().batchBytes());
     }
 }

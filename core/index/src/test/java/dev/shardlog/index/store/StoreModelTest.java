@@ -78,9 +78,13 @@ class StoreModelTest {
         Copy copy = copies.get(which);
         copy.apply(random.nextInt(large ? 120 : 20));
         switch (random.nextInt(16)) {
-            case 0, 1, 2 -> copy.take(copy.store.freeze(0));
-            case 3 -> copy.take(copy.store.nextMerge());
-            case 4 -> copy.take(random.nextInt(3) == 0 ? copy.store.nextCompaction(true) : copy.store.nextRelief());
+            case 0, 1, 2 -> copy.take(copy.store.jobs().freeze(0));
+            case 3 -> copy.take(copy.store.jobs().nextMerge());
+            case 4 ->
+                copy.take(
+                        random.nextInt(3) == 0
+                                ? copy.store.jobs().nextCompaction(true)
+                                : copy.store.jobs().nextRelief());
             case 5, 6 -> copy.fetchFrom(copies.get(1 - which));
             case 7 -> copy.store.unpin(copy.checkpoint());
             case 8 -> held.add(ViewCheck.of(history, copy));

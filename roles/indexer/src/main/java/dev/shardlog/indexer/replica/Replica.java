@@ -29,7 +29,6 @@ import dev.shardlog.query.messages.ChangeMessages;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
@@ -75,6 +74,7 @@ public final class Replica implements LocalCopy {
     private final Lag lag;
     private final RecentOutcomes outcomes;
     private final RejectionReader rejections;
+    private final DigestReader digests;
     private final Trigger applySoon;
     private final FailedWrites failed;
     private final MappingProposals proposals;
@@ -135,6 +135,7 @@ public final class Replica implements LocalCopy {
                 this::applyInTime,
                 gone -> end(gone.getMessage(), true));
         this.gets = new WaitingGets(loop, waiters, feeds, slot -> applied[slot], read -> run(workers.apply(), read));
+        this.digests = new DigestReader(around, this, workers.apply(), applier, feeds, waiters);
         this.indexing = new Indexing(around.exchange(), this, around.tuning().refreshPeriod());
         for (int slot = 0; slot < applied.length; slot++) {
             feeds.read(slot, applied[slot]);
@@ -371,24 +372,8 @@ public final class Replica implements LocalCopy {
         return waiters.until(() -> Positions.reach(searchable, floors));
     }
 
-    public CompletableFuture<Long> hold(int shard) {
-        int slot = slotOf(shard);
-        feeds.hold(slot, applied[slot]);
-        return run(workers.apply(), () -> applier.position(slot));
-    }
-
-    public CompletableFuture<IndexerMessages.Digest> digest(int shard, long position) {
-        int slot = slotOf(shard);
-        feeds.hold(slot, position);
-        return waiters.until(() -> applied[slot] >= position)
-                .thenCompose(reached -> run(workers.apply(), () -> {
-                    if (applier.position(slot) != position) {
-                        throw Failure.retryable(around.name() + " is past position " + position);
-                    }
-                    return applier.capture(slot);
-                }))
-                .whenComplete((captured, error) -> feeds.release(slot))
-                .thenCompose(captured -> run(around.chores(), captured::compute));
+    public DigestReader digests() {
+        return digests;
     }
 
     /** Makes what has been applied the state that a restart begins from. */
@@ -472,7 +457,7 @@ public final class Replica implements LocalCopy {
         }
     }
 
-    private int slotOf(int shard) {
+    int slotOf(int shard) {
         return Collections.binarySearch(partition.shards(), shard);
     }
 

@@ -168,10 +168,10 @@ public final class SegmentJobs {
                 Math.ceilDiv(bytes, BYTES_PER_WORKER), 1, workers.refresh().size());
         List<SegmentJob> jobs = new ArrayList<>();
         long width = 0;
-        long room = store.batchBytes();
+        long room = store.jobs().batchBytes();
         long share = Math.max(room / count, Math.min(room, HEAP_PER_WORKER));
         while (jobs.size() < count && width < WIDE_FIELDS && room > 0) {
-            SegmentJob job = store.freeze(Math.ceilDiv(bytes, count), Math.min(room, share));
+            SegmentJob job = store.jobs().freeze(Math.ceilDiv(bytes, count), Math.min(room, share));
             if (job == null) {
                 break;
             }
@@ -184,7 +184,7 @@ public final class SegmentJobs {
 
     /** On the apply worker. */
     private Refresh freezeOldest() {
-        return new Refresh(Stream.ofNullable(store.freeze(0)).toList(), false);
+        return new Refresh(Stream.ofNullable(store.jobs().freeze(0)).toList(), false);
     }
 
     /** Indexes documents that are set aside, if some fit now. It takes turns with refreshes. */
@@ -212,7 +212,7 @@ public final class SegmentJobs {
 
     /** On the apply worker. There is no job while the last one's segment is being installed. */
     private Refresh dueBack(Width room, boolean going) throws IOException {
-        SegmentJob job = store.bringBack(room);
+        SegmentJob job = store.jobs().bringBack(room);
         return new Refresh(Stream.ofNullable(job).toList(), job != null || (going && store.installing() > 0));
     }
 
@@ -307,10 +307,11 @@ public final class SegmentJobs {
     private List<Due> dueMerges(int most, Compacting compacting, long largest, boolean early) throws IOException {
         List<Due> jobs = new ArrayList<>();
         while (jobs.size() < most) {
-            SegmentJob job = compacting == Compacting.NONE ? null : store.nextCompaction(compacting == Compacting.ANY);
-            job = job == null ? store.nextMerge(largest) : job;
-            boolean inverting = job == null && (early || store.isOverdueForRelief());
-            job = inverting ? store.nextRelief() : job;
+            SegmentJob job =
+                    compacting == Compacting.NONE ? null : store.jobs().nextCompaction(compacting == Compacting.ANY);
+            job = job == null ? store.jobs().nextMerge(largest) : job;
+            boolean inverting = job == null && (early || store.jobs().isOverdueForRelief());
+            job = inverting ? store.jobs().nextRelief() : job;
             if (job == null) {
                 break;
             }

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.resources;
 
+import dev.shardlog.index.store.DueJobs;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.index.store.StoreOptions;
@@ -13,7 +14,7 @@ import java.util.function.ToLongFunction;
 /**
  * The heap that a node's Lucene fields may take, which grows with fields times segments and not with documents. Every way to more of
  * them asks first: a batch, a merge, a peer's segment, and the files that are opened. While a batch does not fit, every replica
- * {@linkplain IndexStore#nextCompaction compacts}. If that is not enough, its widest indexes are {@linkplain IndexStore#setAside set aside}
+ * {@linkplain DueJobs#nextCompaction compacts}. If that is not enough, its widest indexes are {@linkplain IndexStore#setAside set aside}
  * until there is room. It lives on the loop.
  */
 public final class FieldMemory {
@@ -135,7 +136,8 @@ public final class FieldMemory {
     public boolean isSettled() {
         return heldBytes() == lastingBytes()
                 && shares.stream()
-                        .allMatch(share -> share.reservedBytes + share.mergingBytes == 0 && share.store.isCompact());
+                        .allMatch(share -> share.reservedBytes + share.mergingBytes == 0
+                                && share.store.jobs().isCompact());
     }
 
     /**

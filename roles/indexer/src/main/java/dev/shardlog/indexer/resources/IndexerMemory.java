@@ -89,7 +89,7 @@ public final class IndexerMemory {
         double room = Math.max((double) tuning.changedBytes() / PART_KEPT, LASTING * tuning.poolBytes() - fieldBytes);
         scale = Math.min(1, room / wanted);
         long batchBytes = Math.max(leastBatchBytes, pool.freeBytes() / 2);
-        parts.forEach(part -> part.store.limit(part.mostChangedBytes(), batchBytes));
+        parts.forEach(part -> part.store.jobs().limit(part.mostChangedBytes(), batchBytes));
         while (!waitingMerges.isEmpty() && mayMerge(waitingMerges.getFirst())) {
             Job next = waitingMerges.removeFirst();
             next.part().countMerge(next.bytes());

@@ -252,7 +252,7 @@ final class SteadyCopy {
         long bytes = store.unfrozenBytes();
         int count = Math.clamp(Math.ceilDiv(bytes, JOB_BYTES), 0, MOST_INVERTS);
         for (int i = 0; i < count; i++) {
-            SegmentJob job = store.freeze(Math.ceilDiv(bytes, count));
+            SegmentJob job = store.jobs().freeze(Math.ceilDiv(bytes, count));
             if (job != null) {
                 jobs.add(new Job(job, "invert"));
             }
@@ -265,8 +265,8 @@ final class SteadyCopy {
     private void merge() throws IOException {
         Used start = Used.soFar();
         while (running("merge") < MOST_MERGES) {
-            SegmentJob job = store.nextMerge();
-            job = job != null ? job : store.nextRelief();
+            SegmentJob job = store.jobs().nextMerge();
+            job = job != null ? job : store.jobs().nextRelief();
             if (job == null) {
                 break;
             }
