@@ -204,6 +204,23 @@ class Clients:
             self.history.add("expect", held=held, promise="pages are right", what=f"a scroll of {total} gave {ids}")
             self._note_search(index, first | {"body": {"hits": {"hits": hits}}}, refresh["t0"], scroll=body)
 
+    def point_in_time(self, index):
+        """Whenever and wherever it is searched, it has the same hits: those of its opening."""
+        refresh = self.api.attempt("POST", f"/{index}/_refresh")
+        opened = self.api.attempt("POST", f"/{index}/_search/point_in_time?keep_alive=20s")
+        if refresh["status"] != 200 or opened["status"] != 200:
+            return
+        views = []
+        for _ in range(3):
+            time.sleep(0.5)
+            page = self.api.attempt("POST", "/_search", {"size": 500, "pit": {"id": opened["body"]["pit_id"]}})
+            if "search_context_missing" not in (error_of(page) or ""):
+                self.note_status(page, 200, "true answers", "a search of a point in time")
+            if page["status"] == 200:
+                views.append(self._note_search(index, opened | {"body": page["body"]}, refresh["t0"], pit=True)["hits"])
+        held = all(view == views[0] for view in views)
+        self.history.add("expect", held=held, promise="pages are right", what=f"a point in time of {opened['t0']:.1f}")
+
     def _note_search(self, index, result, refreshed_at, written=None, **asked):
         hits = {hit["_id"]: hit["_source"] for hit in result["body"].get("hits", {}).get("hits", [])}
         return self.history.add(

@@ -41,6 +41,15 @@ class Node:
     def running(self):
         return self.process is not None and self.process.poll() is None
 
+    def core_seconds(self):
+        """How long its present threads have run, and how long they have waited for a core."""
+        ran = queued = 0
+        for path in glob.glob(f"/proc/{self.process.pid}/task/*/schedstat"):
+            with contextlib.suppress(OSError):  # The thread has ended.
+                times = Path(path).read_text().split()
+                ran, queued = ran + int(times[0]) / 1e9, queued + int(times[1]) / 1e9
+        return {"ran": ran, "queued": queued}
+
 
 class Cluster:
     def __init__(
@@ -126,15 +135,18 @@ class Cluster:
                     stdout=log,
                     stderr=log,
                     env=environment,
+                    start_new_session=True,  # As `shardlog up` does: Linux shares busy cores among sessions.
                 )
             self.history.add("node", node=node.name, state="started", previous=node.runs_previous)
 
-    def kill(self, *nodes):
+    def kill(self, *nodes, gently=False):
         self.note_exits()
         victims = [node for node in nodes if node.process]
         for node in victims:
+            self.history.add("cores", node=node.name, **node.core_seconds())
+        for node in victims:
             self.history.add("node", node=node.name, state="killed")
-            node.process.kill()
+            node.process.send_signal(signal.SIGTERM if gently else signal.SIGKILL)
         for node in victims:
             if node.disk:
                 node.disk.thaw()

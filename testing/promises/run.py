@@ -26,9 +26,11 @@ import corruptions
 import feed_scenarios
 import job_scenarios
 import log_scenarios
+import outage_scenarios
 import recorder
 import reproductions
 import scenarios
+import stop_scenarios
 import tier_scenarios
 from judge import judge
 from trial import GaveUp, Trial
@@ -56,9 +58,15 @@ SCENARIOS = {
         log_scenarios.windows,
         log_scenarios.cut_writers,
         job_scenarios.restores,
+        outage_scenarios.outages,
+        outage_scenarios.detours,
+        outage_scenarios.three_failures,
+        stop_scenarios.recoveries,
+        stop_scenarios.runbook_upgrade,
         corruptions.sample,
         *reproductions.ALL,
         *backlog_cases.ALL,
+        outage_scenarios.new_field_in_outage,
     )
 }
 RUNS = Path(os.environ.get("PROMISES_DIR", Path(tempfile.gettempdir()) / "shardlog-promises")).resolve()
@@ -77,6 +85,9 @@ def report(events, title, folder=None):
         "slowest write to every shard": round(max((e["took"] for e in checker.events["everywhere"]), default=0), 2),
         "longest wait for green": round(max(recoveries, default=0), 1),
         "longest wait after healing": round(max((wait["after_healing"] for wait in checker.waits), default=0), 1),
+        "nodes' seconds on cores": {
+            key: round(sum(event[key] for event in checker.events["cores"])) for key in ("ran", "queued")
+        },
     }
     for name, value in summary.items():
         print(f"{name}: {json.dumps(value)}")

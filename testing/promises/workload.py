@@ -159,13 +159,15 @@ class Workload(Clients):
         self.history.add("probe", shard=shard, id=id_)
         return self._produce("p", lambda: [self._upsert(id_)], 0.1)
 
-    def write_everywhere(self, node):
+    def write_everywhere(self, node, timed=True):
         """Sends one gateway a write for each shard, again and again for up to 10 s."""
         op = self.new_append(self.producer(), 1, "p", [self._upsert(id_) for id_ in self.probe_ids])
         began = now()
         while (tried := self.try_append(op, node))["status"] in TRANSIENT and now() < began + 10:
             time.sleep(0.03)
-        self.history.add("everywhere", **tried | {"t0": began, "took": tried["t1"] - began})
+        if timed:
+            self.history.add("everywhere", **tried | {"t0": began, "took": tried["t1"] - began})
+        return tried
 
     def _shopkeeper(self):
         return self._produce("s", lambda: [self.shop.change() for _ in range(random.randint(1, 8))], 0.04)
