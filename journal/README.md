@@ -141,6 +141,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [A check of restores, reindexes and feeds](check-of-restores-and-feeds.md) | Two ways for a reindex to lose writes, and one for the feed to leave some out |
 | [The promises, checked](readings/promises-checked.md) | Which held, broke or went unchecked in a record of clients' requests |
 | [The promises, checked before 0.5.0](readings/promises-checked-again.md) | Five runs on busy cores, two of which did not recover, and four changed tests |
+| [The last check before 0.5.0](last-check.md) | Every kind of fault run, an upgrade from 0.4.0, and why runs on busy cores did not turn green |
 | [Moves in the simulator](readings/moves.md) | Addresses that change hands, and changes of members beside a bad disk |
 | [Waits under faults](waits-under-faults.md) | The worst day and catching up, on real processes |
 | [Long runs](soak.md) | Hours of faults on real processes, a million seeds, true power loss, overload and damage |

@@ -60,5 +60,5 @@ Keeping only the row, and joining it when a reader asks, should save most of it,
 ## From outside
 
 `run.py feeds 1` has run once, through 21 faults, on cores that other work kept 94 to 99% busy. All 288 takeovers of names, 51,770 changes and 103 exports agreed with the replay of the log.
-The run still failed. The cluster did not turn green within 90 s of the last fault, while the metadata kept electing leaders and shards kept falling back, and one 500 came at the very edge of its hold. The busy cores are the likely cause, which has not been shown.
+The run still failed. The cluster did not turn green within 90 s of the last fault, while the metadata kept electing leaders and shards kept falling back, and one 500 came at the very edge of its hold. [The checker had starved its own nodes](last-check.md), and the seed has passed since.
 No takeover in it found a request in part, so only the simulator and the Kafka example have covered that.

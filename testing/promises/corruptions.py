@@ -166,6 +166,12 @@ def retention_is_short(events):
     first(events, "cluster")["retention"] = 3600
 
 
+def segment_opens_again(events):
+    ended = last(events, "chains", lambda e: len(e["shards"][0]["segments"]) > 1)
+    view = ended["shards"][0] | {"tail": None, "segments": [ended["shards"][0]["segments"][0] | {"end": None}]}
+    events.append(ended | {"t0": ended["t1"] + 0.001, "t1": ended["t1"] + 0.002, "shards": [view]})
+
+
 def end_moves(events):
     first(events, "chains", lambda e: len(e["shards"][0]["segments"]) > 1)["shards"][0]["segments"][0]["end"] += 1
 
@@ -382,6 +388,7 @@ EXPECTED = {
     registered_reader_gets_410: "cleanup waits",
     retention_is_short: "retention",
     end_moves: "chains",
+    segment_opens_again: "chains",
     replicas_differ: "replicas agree",
     late_answer: "an answer within 2 s",
     unkeyed_logged_after_503: "exactly once",

@@ -11,6 +11,7 @@ NOTICED_WITHIN = 3
 
 def check_chains(run):
     retention, segments = run.events["cluster"][0]["retention"], {}
+    ended_by = defaultdict(lambda: inf)  # Two clients ask, so an answer that comes later may be of an earlier moment.
     registered = run.events["registered"][0] if run.events["registered"] else {"t": inf, "readers": []}
     for chains in run.events["chains"]:
         run.counts["chains"] += 1
@@ -25,12 +26,15 @@ def check_chains(run):
             )
             for segment in chain:
                 known = segments.get(segment["id"], segment)
+                may_be_open = segment["end"] is None and chains["t0"] < ended_by[segment["id"]]
                 run.require(
-                    known["start"] == segment["start"] and known["end"] in (None, segment["end"]),
+                    known["start"] == segment["start"] and (known["end"] in (None, segment["end"]) or may_be_open),
                     "chains",
                     f"{known}, {segment}",
                 )
-                segments[segment["id"]] = segment
+                segments[segment["id"]] = known if may_be_open else segment
+                if segment["end"] is not None:
+                    ended_by[segment["id"]] = min(ended_by[segment["id"]], chains["t1"])
             run.require(
                 view["tail"] is None or run.known_by.get((shard, view["tail"]), inf) > chains["t0"],
                 "chains",

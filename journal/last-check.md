@@ -1,0 +1,82 @@
+# The last check of the promises before 0.5.0
+
+A tester, a model that wrote none of the product, ran [the outside checker](../docs/internals/outside-checker.md) on `39985612`. The bench and the second `runbook-upgrade` ran on `9a93fea7`.
+**No write was lost, doubled or reordered, and no answer was wrong.** Some answers were late, and one open bug costs more than was stated.
+
+## Method
+
+Clients record what they send and get back while 18 or more real processes fail, and a judge reads only that record. Faults lasted 90 s where a scenario lets that be set.
+Other work kept the 32 cores full, mostly at a load of 100 to 190. The [runs](#runs) had 1,227,364 appended writes, 146,651 document writes, 178,134 gets and 48,534 searches.
+
+The checker gained `outages`, `detours`, `three-failures`, `recoveries`, `runbook-upgrade`, `new-field-in-outage`, and points in time. It now reports how long the nodes waited for cores.
+
+## Why clusters did not turn green on busy cores
+
+`feeds 1` and `partitions 71` had failed before, and failed again. So did `power 9101`, `old-disks 9102`, `restores 9111` and `windows 9112`: six of six gave up waiting.
+The metadata elected leaders with no fault, and writers kept the object log on probation, since one slow probe starts that again.
+
+The checker had started every node in its caller's session, and Linux shares busy cores among sessions. So a whole cluster got the share of one node of `shardlog up`, or less.
+Each node now has a session of its own. The six seeds were run once more, with the same limits.
+
+| | One session | A session for each node |
+|---|---|---|
+| Seconds in the run queue for each second on a core | 11.5 to 14.1 | 2.3 to 3.7, at a like load |
+| `feeds 1`: longest wait for green, and slowest append | Over 90 s; 2.83 s | 12.6 s; 1.82 s |
+| `partitions 71` | Over 90 s; 4.06 s | 12.2 s; 1.90 s |
+
+## Runs
+
+| Runs | Result |
+|---|---|
+| `feeds 1`, `partitions 71`, `power 9101`, `old-disks 9102`, `changes 9103`, `members 9104`, `zones 9105`, `fleets 9107`, `restores 9111`, `windows 9112`, `followers 9113`, `layouts 9114`, `clocks 9115`, `gray 9116`, `backlogs 9117`, `cut-writers 9118`, `recoveries 9123`, `detours 9125` | Passed |
+| `upgrade 9126`, from 0.4.0 with two power losses | Passed |
+| `runbook-upgrade 9121`, from 0.4.0 | Four appends took up to 2.55 s while every node started. The new scenario also mistook a token that its own load had made for a change. With that mended, a second run passed |
+| `damage 9106` | One hold ended after 0.74 s, where 0.7 is allowed, on cores that were 99% busy |
+| `three-failures 9124` | Twenty appends took up to 3.7 s. Each went to a node that had woken from a long pause within the last 1.7 s. Whether that needs busy cores is not known. Its load is light, since clients keep trying the frozen nodes |
+| `outages 9122`, `new-field-in-outage` | [hang-7](bugs/hang-7.md), in one outage of five, and then on purpose. A new field or index in the log stops gets of **other** indexes in that shard, and searches with `max_staleness=0`. With a known field both go on |
+| `backends 9108` | The judge was wrong. It took a segment for reopened, but the two reads overlapped: 143.587 to 143.731 s, and 143.673 to 143.721 s. It now compares their times, and passes the same record. A new doctored history shows that it still catches a reopening |
+
+The bench ran the three failures together on 256 shards. Its nodes share one session on purpose, and in the second run below they queued 12 s for each second on a core.
+
+| Run | Writes, all right | Longest wait | The generator |
+|---|---|---|---|
+| `three-failures.json` | 4,112,808 | **21.3 s**, where 5 is allowed; 11 s before any fault | 0.9 s late |
+| A day with indexers, a frozen bucket and a lost disk too, at 10,000 writes/s | 1,609,540 | **96 s**, where 2 is allowed; it missed five more limits | 1.3 s late |
+| `three-failures.json`, at a tenth of its rate | 407,888 | **5.4 s** | On time |
+| `three-failures.json` again, while the load rose from 45 to 94 | 4,112,808 | **9.6 s** | 0.2 s late |
+
+A lack of CPU is the likely cause of these waits, **which no quiet run here has confirmed**.
+
+## The promises
+
+"Held" means that no record showed a breach.
+
+| Promise | Verdict |
+|---|---|
+| An acknowledged write survives kills, pauses, cuts, power loss, damage, and one old or empty disk | Held |
+| Consumers see it once, at one position, in one order, from one backend. Timestamps never fall | Held |
+| Nothing lands after a seal, and a slow seal sets off no storm of retries | Held, with 1.05 attempts for a write |
+| Resends and idempotency keys get the same answer. A refused write is not logged | Held |
+| An answer or a refusal within 2 s, or when the hold ends | **Missed** in three runs with a session for each node |
+| A p99 under 2 s during a seal | **Missed** by the bench, on busy cores. Not checked on quiet ones |
+| An interrupted switch converges. Cleanup waits for consumers and the retention | Held |
+| Outcomes, versions and conditions are true. A write is applied or on record | Held |
+| Gets are fresh. Searches are whole, exact, and fresh after a refresh. `max_staleness` and the lag header are true | Held |
+| Replicas agree, also when rebuilt, and through changes of the layout | Held |
+| Aliases and deletions of indexes act at one moment | Held |
+| Scrolls and points in time show one view | Held |
+| Named producers learn where they were. Exports and the feed of changes equal the replay | Held |
+| A restore gives its instant, and a reindex loses and doubles nothing | Held, with one alias and no gap |
+| `recover` keeps every write without the metadata and one broker's disk | Held, twice, with old members' disks. Empty ones were not drawn |
+| Reads and writes go round a failed link between nodes or zones | Held, in seven cuts |
+| Writes and consumers go on without a metadata majority | Held, in five outages |
+| So do gets and searches | **Broken** by hang-7, and otherwise held |
+| A writer that is cut off loses its shards. One wrong clock changes nothing | Held |
+| Drains, removals, `declare-lost`, new backends and members, and a lost zone cost no write | Held |
+| Consumers' owners, revoked tokens, the history, and no green with a dead node | Held |
+| What 0.4.0 stored opens whole: both backends, snapshots, aliases, consumers and tokens. A switch there and back follows | Held |
+| What 0.1.0 to 0.3.0 stored opens whole | Not checked here. The command line's `UpgradeTest.everythingThatAReleaseStoredOpensWhole` has a case for each of the four releases |
+| Pacing keeps searches seconds old | Not checked. `backlogs` shows only that answers stay right under bursts |
+| `--accept-loss`, `archive=on`, `move-bucket`, a recovery in mid-switch, and rolling upgrades, which no release allows yet | Not checked |
+| Guards and rollbacks, the Java client, `load`, the console, limits, scores, analysers and the other queries | Not checked |
+| 400,000 writes a second, 160 nodes, 30 TB, and a consumer 40 minutes behind | Not checked |
