@@ -55,7 +55,7 @@ A lack of CPU is the likely cause of these waits, **which no quiet run here has 
 |---|---|
 | An acknowledged write survives kills, pauses, cuts, power loss, damage, and one old or empty disk | Held |
 | Consumers see it once, at one position, in one order, from one backend. Timestamps never fall | Held |
-| Nothing lands after a seal, and a slow seal sets off no storm of retries | Held, with 1.05 attempts for a write |
+| Nothing lands after a seal, and a slow seal sets off no storm of retries | Held, with up to 1.11 attempts for a write |
 | Resends and idempotency keys get the same answer. A refused write is not logged | Held |
 | An answer or a refusal within 2 s, or when the hold ends | **Missed** in three runs with a session for each node |
 | A p99 under 2 s during a seal | **Missed** by the bench, on busy cores. Not checked on quiet ones |
