@@ -31,15 +31,23 @@ final class LostDeletionTest {
 
     @Test
     void aDeletionThatWasCutShortTakesNoLaterWrite() {
-        cutShortAndWriteAgain(500, NO_LOSS);
+        cutShortAndWriteAgain(500, NO_LOSS, Role.METADATA);
     }
 
     @Test
     void aDeletionThatWasCutShortOnADebtTakesNoLaterWrite() {
-        cutShortAndWriteAgain(2000, ANY_LOSS);
+        cutShortAndWriteAgain(2000, ANY_LOSS, Role.METADATA);
     }
 
-    private void cutShortAndWriteAgain(int millisUntilLoss, Declarations declared) {
+    @Test
+    void norDoesOneOnAnAddedObjectLogWhenEveryDiskIsLost() {
+        scene.cluster.add(Role.OBJECT_LOG, "added");
+        scene.until("it is registered", () -> scene.cluster.state().backends().containsKey("added"));
+        scene.switchTo("added");
+        cutShortAndWriteAgain(2000, ANY_LOSS, Role.values());
+    }
+
+    private void cutShortAndWriteAgain(int millisUntilLoss, Declarations declared, Role... lost) {
         SimBucket.Rule stalled = createAndStallArchive();
         assertThat(scene.owner(0)).isNotEqualTo(scene.owner(1));
         Wires.Rule cut = scene.world
@@ -49,11 +57,11 @@ final class LostDeletionTest {
         shop.sendTo("indexer-1", "DELETE /products", "", null, unanswered -> {});
         scene.runMillis(millisUntilLoss);
         assertThat(cut.hits()).isPositive();
-        recoverWithoutIndexer(stalled, declared);
+        recoverWithoutIndexer(stalled, declared, lost);
         cut.lift();
 
         CompletableFuture<Http.Answer> appended = new CompletableFuture<>();
-        shop.persist(APPEND, allWrites(), appended::complete);
+        appendThroughAWriter(allWrites(), appended);
         scene.runMillis(20_000);
         boolean waited = !appended.isDone();
         scene.cluster.node("indexer-1").resume();
@@ -70,7 +78,7 @@ final class LostDeletionTest {
         shop.await("DELETE /products", "");
         shop.await(APPEND, allWrites());
         scene.runMillis(2000);
-        recoverWithoutIndexer(stalled, ANY_LOSS);
+        recoverWithoutIndexer(stalled, ANY_LOSS, Role.METADATA);
 
         shop.sendTo("writer-1", APPEND, allWrites(), null, heldOrLogged -> {});
         scene.runMillis(20_000);
@@ -84,14 +92,25 @@ final class LostDeletionTest {
         assertThat(found()).containsExactly("last");
     }
 
+    /** A request to the paused indexer's own gateway would wait whether or not writes are held. */
+    private void appendThroughAWriter(String request, CompletableFuture<Http.Answer> appended) {
+        shop.sendTo("writer-1", APPEND, request, null, answer -> {
+            if (answer.isTransient()) {
+                shop.later(() -> appendThroughAWriter(request, appended));
+            } else {
+                appended.complete(answer);
+            }
+        });
+    }
+
     private SimBucket.Rule createAndStallArchive() {
         shop.await("PUT /products", "");
         scene.runMillis(3000);
         return scene.cluster.bucket().refuse(call -> call.key().startsWith(Archive.PREFIX));
     }
 
-    private void recoverWithoutIndexer(SimBucket.Rule stalled, Declarations declared) {
-        StoppedCluster stopped = ClusterRecoveryTest.losing(scene, Role.METADATA);
+    private void recoverWithoutIndexer(SimBucket.Rule stalled, Declarations declared, Role... lost) {
+        StoppedCluster stopped = ClusterRecoveryTest.losing(scene, lost);
         stalled.lift();
         stopped.recover(declared);
         stopped.start();

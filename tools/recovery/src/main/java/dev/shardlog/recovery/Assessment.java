@@ -88,13 +88,19 @@ record Assessment(
         return Set.copyOf(all ? state.shardNumbers() : givenUpShards());
     }
 
-    /** Whether the log may have a drop that the state knows nothing of. One that was logged on a debt lies on brokers. */
+    /** Whether the log may have a drop that the state knows nothing of. One that was logged on a debt lies on brokers, or in an added object log. */
     boolean mayLackDeletion() {
         boolean brokersRemain =
                 !nodes(name -> roles.get(name) == Role.BROKER && hasDisk(name)).isEmpty();
         boolean writersRemain = nodes(name -> roles.get(name) == Role.WRITER && !wasLost(name) && !hasNotes(name))
                 .isEmpty();
-        return !archived || left || (brokersRemain && (!witnessesOfLostDebt().isEmpty() || (!last && !writersRemain)));
+        long objectLogs = state.backends().values().stream()
+                .filter(backend -> backend.servedBy() == Role.OBJECT_LOG)
+                .count();
+        return !archived
+                || left
+                || ((brokersRemain || objectLogs > 1)
+                        && (!witnessesOfLostDebt().isEmpty() || (!last && !writersRemain)));
     }
 
     private boolean hasNotes(String name) {

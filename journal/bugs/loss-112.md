@@ -1,0 +1,12 @@
+# loss-112: a lost deletion on an added object log takes writes from after the recovery
+
+**Fixed** before 0.5.0 was released. **Found by** an independent tester (a model), on real processes.
+
+**How it showed.** Shards are on an added object log, the first bucket is out, an index is deleted, and every disk is lost. In both of two runs, 21 of 40 writes that were acknowledged after `recover --accept-loss` vanished.
+
+**Cause.** It is the second form of [loss-80](loss-80.md). `recover` held writes only if brokers remained, but an added object log's bucket keeps a drop too.
+
+**Fix.** It also holds them if the cluster has had an added object log.
+
+**Test.** `LostDeletionTest.norDoesOneOnAnAddedObjectLogWhenEveryDiskIsLost` loses 5 of 8 writes without the fix.
+Those tests now append through a writer. A request to the paused indexer's gateway had looked like a held write, and failed one of them.
