@@ -250,7 +250,7 @@ class AliasWritesTest {
         CompletableFuture<List<Ack>> firstCall = java.append(writes);
         CompletableFuture<List<Ack>> secondCall = java.append(second);
         scene.world.runFor(Duration.ofMillis(100));
-        scene.change(change -> change.swapToCopy(SHOP, "new"));
+        scene.change(change -> change.swapToCopy("old", "new"));
         held.lift();
 
         Function<Write, String> home = write -> isHeld(write.to("old")) ? "new" : "old";
