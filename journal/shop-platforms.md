@@ -27,8 +27,8 @@ Still refused: a script sort; `more_like_this` (twice), which needs a get and a 
 ## A second model's requests
 
 Another model wrote 142 requests with the options that it knew from platforms, and some beyond the plan. On three partitions 104 agreed with OpenSearch, two only we answered, and 34 were refused by name.
-The other two differed in the settings that OpenSearch adds, and by 3% in a phrase suggestion's score, which there depends on the segments.
-Each feature alone was right. Combining them found [wrong-130](bugs/wrong-130.md) and [wrong-131](bugs/wrong-131.md). The fuzzing had had no custom analyser, dynamic template or scroll.
+The other two differed in the settings that OpenSearch adds, and by 3% in a phrase suggestion's score: it weighs three words against their last two, and now so do we.
+Combining features found [wrong-130](bugs/wrong-130.md) and [wrong-131](bugs/wrong-131.md). The fuzzing had had no custom analyser, dynamic template or scroll.
 
 | Choice | Option | Verdict |
 |---|---|---|
@@ -43,7 +43,7 @@ Among what stays refused: `aliases` in a new index, `routing`, `_forcemerge`, `_
 
 ## Speed beside OpenSearch
 
-One OpenSearch 3.5 node with one shard and no request cache ran beside a cluster with one indexer, each with a heap of 3 GB. Generated products had 4.5 variants on average, and a name in seven analysed forms.
+One OpenSearch 3.5 node with one shard and no request cache ran beside a cluster with one indexer, each with a heap of 3 GB. Generated products had 4.5 variants on average, and a name in many analysed forms.
 One client sent both the same random requests, in three turns each of about half a second, after 1 to 3 s of warming up. CPU is the median turn's, of all a server's processes, less its compilers and its idle use:
 0.2 to 0.35 cores here, and 0.01 there. The 32 cores had a load of 40 to 180 from other work, and neither server was fully warm, so a difference under a half means little. The script was not kept.
 
@@ -95,7 +95,17 @@ Each cell has ms a request, as OpenSearch / shardlog. Bold is slower here.
 | Nested facets | 39% is `Join.parentOf`, under `reverse_nested` |
 | `date_histogram` | 54% is the query, and 17% the facet. Its category is an `integer` with several values, so the column is scanned where a keyword would have postings. The other slower facets, and the nested sort, have the same query |
 
-Loading the 400,000 into both at once took 789 µs of CPU a product here, with three copies of the log, and 596 there, with one. It ran at 2,123 and 1,844 a second. The first 20,000, cold, ran at 539 and 750.
+Two changes followed, after the table. Each figure is from one to three more runs on a restarted cluster, and not in turn with the old build.
+
+| Change | Share of the indexer's profile | CPU, ms | OpenSearch |
+|---|---|---|---|
+| Completions pass over blocks of 64 inputs by their greatest weight and least text, which are cached | The scan: 59% to 30% | Fuzzy: 8.7 to 11.6 became 5.8 to 6.9. Plain: 5.3 to 6.1 became 3.2 to 7.1, which shows nothing | 1.7 to 2.8 |
+| Crossing a `Join` reads 256 links before it uses them | 48% to 29% | Nested facets: 30 to 35 became 25 to 27. Their median did not clearly fall | 22 to 25 |
+
+Both are still slower. Half of the scan is now the reading of ids, since these weights rise with each newer segment.
+Against a count of the catalog itself, all 200 completions were right here, and 163 in OpenSearch, which leaves some options out.
+
+Loading the 400,000 into both at once took 789 µs of CPU a product here, with three copies of the log, and 596 there, with one. It ran at 2,123 and 1,844 a second. The first 20,000, cold, ran at 539 and 750, and six of our 20 bulks had failed items and were sent again; their errors were not kept.
 Scrolls, `_reindex` and the writes by query were not timed.
 
 | µs of CPU to change a price among 20,000, idle use included | Five turns |

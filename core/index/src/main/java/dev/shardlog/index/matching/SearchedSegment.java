@@ -127,7 +127,7 @@ public final class SearchedSegment {
 
     /** Like {@link #cached}, but a search loads it only once, even if the cache has no room for it. */
     @SuppressWarnings("unchecked")
-    <T> T kept(Object key, IOSupplier<T> loader, ToLongFunction<T> bytes) throws IOException {
+    public <T> T kept(Object key, IOSupplier<T> loader, ToLongFunction<T> bytes) throws IOException {
         synchronized (root) {
             root.kept = root.kept != null ? root.kept : new HashMap<>();
             Map<Object, Object> known = root.kept;

@@ -10,6 +10,8 @@ import org.apache.lucene.util.IOConsumer;
 public final class Stretches {
     static final int DOCS = 1 << 14;
 
+    private static final int BATCH = 256;
+
     private final Window window;
     private final int maxDoc;
     private final IOConsumer<Window> taker;
@@ -47,11 +49,20 @@ public final class Stretches {
 
     /** Adds the children of some rising parents, or else the parents of some rising children. */
     public Stretches addAcross(Join join, boolean downward, int[] docs, int count) throws IOException {
-        for (int i = 0; i < count; i++) {
-            if (downward) {
-                add(join.startOf(docs[i]), join.endOf(docs[i]));
-            } else if (join.parentOf(docs[i]) != Join.NONE) {
-                add(join.parentOf(docs[i]), join.parentOf(docs[i]) + 1);
+        int[] starts = new int[Math.min(count, BATCH)];
+        int[] ends = new int[starts.length];
+        for (int done = 0; done < count; done += BATCH) {
+            int size = Math.min(BATCH, count - done);
+            // No branch here depends on what is read, so the misses in the processor's cache overlap.
+            for (int i = 0; i < size; i++) {
+                int doc = docs[done + i];
+                starts[i] = downward ? join.startOf(doc) : join.parentOf(doc);
+                ends[i] = downward ? join.endOf(doc) : starts[i] + 1;
+            }
+            for (int i = 0; i < size; i++) {
+                if (starts[i] != Join.NONE) {
+                    add(starts[i], ends[i]);
+                }
             }
         }
         return this;

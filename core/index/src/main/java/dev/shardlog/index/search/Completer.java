@@ -16,13 +16,13 @@ import dev.shardlog.query.suggest.Words;
 import dev.shardlog.runtime.Utf8Order;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link Lookup} of a completion suggester, from {@link CompletionTerms}. */
 final class Completer {
-    private static final int STEPS_FOR_A_TERM = 10;
+    static final int STEPS_FOR_A_TERM = 10;
     private static final int OPTION_BYTES = 256;
 
     private record Found(Option option, SearchedSegment segment, int doc) {}
@@ -83,32 +83,68 @@ final class Completer {
         BytesRef start = CompletionTerms.startOf(prefix.certain, bestFirst);
         TermsEnum terms = Terms.getTerms(segment.reader(), Schema.scoped(lookup.index(), lookup.path()))
                 .iterator();
-        PostingsEnum docs = null;
         for (BytesRef term = seek(terms, start); term != null && StringHelper.startsWith(term, start); ) {
             budget.spendOnDetails(STEPS_FOR_A_TERM);
-            int likeness = prefix.likenessOf(term);
-            if (likeness < 0) {
-                term = seekPast(terms, Arrays.copyOfRange(term.bytes, term.offset, term.offset - likeness));
-                continue;
-            }
+            int fit = prefix.fitOf(term);
+            BytesRef shared = BytesRef.deepCopyOf(new BytesRef(term.bytes, term.offset, Math.abs(fit)));
+            term = fit < 0
+                    ? seekPast(terms, shared)
+                    : scanAlike(segment, terms, shared, prefix.likenessOf(shared), bestFirst);
+        }
+    }
+
+    /** Goes through the terms with one start, from the term in hand. Returns the next term that may matter. */
+    private @Nullable BytesRef scanAlike(
+            SearchedSegment segment, TermsEnum terms, BytesRef start, int likeness, boolean bestFirst)
+            throws IOException {
+        PostingsEnum docs = null;
+        List<InputBlock> blocks = List.of();
+        int next = 0;
+        BytesRef term = terms.term();
+        for (int read = 1; term != null && StringHelper.startsWith(term, start); read++) {
+            budget.spendOnDetails(STEPS_FOR_A_TERM);
             if (mayBeAmongBest(term, likeness)) {
                 docs = terms.postings(docs, PostingsEnum.NONE);
                 offerAll(segment, docs, CompletionTerms.inputOf(term), likeness);
             } else if (bestFirst && isDecided(term, likeness)) {
-                return;
+                return null;
+            }
+            if (read == InputBlock.TERMS && !bestFirst) {
+                blocks = InputBlock.covering(segment, Schema.scoped(lookup.index(), lookup.path()), start, budget);
+                next = InputBlock.firstAfter(blocks, term);
             }
             term = terms.next();
+            if (next < blocks.size() && blocks.get(next).first().equals(term)) {
+                int wanted = next;
+                while (startsWith(blocks, wanted, start)
+                        && !mayBeAmongBest(blocks.get(wanted).mostWeight(), blocks.get(wanted)::leastText, likeness)) {
+                    wanted++;
+                }
+                if (wanted > next) {
+                    term = startsWith(blocks, wanted, start)
+                            ? seek(terms, blocks.get(wanted).first())
+                            : seekPast(terms, start);
+                }
+                next = wanted + 1;
+            }
         }
+        return term;
     }
 
-    private static @Nullable BytesRef seek(TermsEnum terms, BytesRef least) throws IOException {
+    private static boolean startsWith(List<InputBlock> blocks, int place, BytesRef start) {
+        return place < blocks.size()
+                && StringHelper.startsWith(blocks.get(place).first(), start);
+    }
+
+    static @Nullable BytesRef seek(TermsEnum terms, BytesRef least) throws IOException {
         return terms.seekCeil(least) == TermsEnum.SeekStatus.END ? null : terms.term();
     }
 
     /** UTF-8 has no byte that would overflow. */
-    private static @Nullable BytesRef seekPast(TermsEnum terms, byte[] start) throws IOException {
-        start[start.length - 1]++;
-        return seek(terms, new BytesRef(start));
+    private static @Nullable BytesRef seekPast(TermsEnum terms, BytesRef start) throws IOException {
+        BytesRef beyond = BytesRef.deepCopyOf(start);
+        beyond.bytes[beyond.length - 1]++;
+        return seek(terms, beyond);
     }
 
     /** As in OpenSearch, a zero is left out of the product. */
@@ -117,14 +153,19 @@ final class Completer {
     }
 
     private boolean mayBeAmongBest(BytesRef term, int likeness) {
+        return mayBeAmongBest(
+                CompletionTerms.weightOf(term),
+                () -> CompletionTerms.inputOf(term).text(),
+                likeness);
+    }
+
+    private boolean mayBeAmongBest(int weight, Supplier<String> text, int likeness) {
         if (best.size() < asked.size()) {
             return true;
         }
         Option last = best.getLast().option();
-        float most = scoreOf(CompletionTerms.weightOf(term), (long) mostBoost + likeness);
-        return most > last.score()
-                || (most == last.score()
-                        && Utf8Order.compare(CompletionTerms.inputOf(term).text(), last.text()) <= 0);
+        float most = scoreOf(weight, (long) mostBoost + likeness);
+        return most > last.score() || (most == last.score() && Utf8Order.compare(text.get(), last.text()) <= 0);
     }
 
     /** Whether no term with a lower weight can tie with the last. Weights of 0 and 1 may score alike, as may those that a float rounds. */

@@ -62,29 +62,34 @@ final class TypedPrefix {
         return near == null;
     }
 
-    /**
-     * As in OpenSearch, the bytes that the typed text shares with the shortest start of the key that fits it; 0 unless it is fuzzy.
-     * If the key does not fit, minus the length of a start of the term that no term which fits has.
-     */
-    int likenessOf(BytesRef term) {
+    /** The length of the shortest start of a term that fits. If none does, minus the length of a start that no term which fits has. */
+    int fitOf(BytesRef term) {
         if (near == null) {
-            return scoresLikeness ? typed.length : 0;
+            return 1 + certain.length;
         }
-        int length = 0;
+        int length = 1;
         for (int state = 0; !near.isAccept(state); length++) {
-            int next = Byte.toUnsignedInt(term.bytes[term.offset + 1 + length]);
+            int next = Byte.toUnsignedInt(term.bytes[term.offset + length]);
             state = next == 0 ? -1 : near.step(state, next);
             if (state < 0) {
-                return -(2 + length);
+                return -(1 + length);
             }
         }
+        return length;
+    }
+
+    /** As in OpenSearch, the bytes of the key that the typed text shares with the shortest start that fits it; 0 unless it is fuzzy. */
+    int likenessOf(BytesRef start) {
+        if (!scoresLikeness) {
+            return 0;
+        }
         int differs = Arrays.mismatch(
-                term.bytes,
-                term.offset + 1,
-                term.offset + 1 + length,
+                start.bytes,
+                start.offset + 1,
+                start.offset + start.length,
                 typed.bytes,
                 typed.offset,
                 typed.offset + typed.length);
-        return differs < 0 ? length : differs;
+        return differs < 0 ? typed.length : differs;
     }
 }

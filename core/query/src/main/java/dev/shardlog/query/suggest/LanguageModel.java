@@ -37,12 +37,14 @@ record LanguageModel(String path, String separator, boolean laplace, double weig
             double alpha = laplace ? weight : 1;
             return (alpha + count) / (all.words() + alpha * all.documents());
         }
-        long before = occurrences(gram.subList(0, gram.size() - 1), all);
+        // As in OpenSearch, three words are weighed against their last two, and not their first two.
+        long part = occurrences(gram.size() == 2 ? gram.subList(0, 1) : gram.subList(1, 3), all);
         if (laplace) {
-            return (weight + count)
-                    / ((gram.size() == 2 ? before : occurrences(gram.subList(1, 3), all)) + weight * all.documents());
+            return (weight + count) / (part + weight * all.documents());
         }
-        return count > 0 ? count / (before + NEVER_ZERO) : weight * likelihood(backedOff(gram, all), all);
+        return count > 0 && (part > 0 || gram.size() == 2)
+                ? count / (part + NEVER_ZERO)
+                : weight * likelihood(backedOff(gram, all), all);
     }
 
     private List<String> backedOff(List<String> gram, Words all) {
