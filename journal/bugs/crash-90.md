@@ -1,6 +1,6 @@
 # crash-90: downloads for new partitions filled an indexer's heap
 
-**Fixed** before any release had it. **Found by** the case of [crash-7](crash-7.md), run again by a model.
+**Fixed** before any release had it. **Found by** the case of [crash-7](crash-7.md), which a model [ran again](../last-check-of-cases.md).
 
 **How it showed.** After five quick changes of `partitions`, on 150 MB of documents, an indexer of 1 GB ran out of heap in three runs of three. A heap dump had 82 packs of 8 MiB.
 
