@@ -29,6 +29,7 @@ final class FeedPacer {
     private final Metadata metadata;
     private final OwnedShards shards;
     private final FeedDetector feeds = new FeedDetector();
+    private final SlowStart slowStart = new SlowStart();
     private final Set<String> asking = new HashSet<>();
     private Loop.Timer nextPoll;
     private boolean pollsSoon;
@@ -45,7 +46,8 @@ final class FeedPacer {
 
     /** Call it with each append, before {@link #admits}. */
     void observe(List<Entry> entries) {
-        if (limitedShards > 0) {
+        slowStart.advanceTo(loop.nowNs());
+        if (limitedShards > 0 || !slowStart.hasRoomFor(entries.stream().mapToLong(Entry::count).sum())) {
             feeds.observe(entries, loop.nowNs());
         }
     }
@@ -59,12 +61,16 @@ final class FeedPacer {
             nextPoll = loop.schedule(Duration.ZERO, this::poll);
         }
         boolean admitted = log == null
-                || limitedShards == 0
-                || shard.pace.admits(log.next())
+                || (!isTooSudden(shard, entry) && (limitedShards == 0 || shard.pace.admits(log.next())))
                 || !log.isNew(entry)
                 || (!feeds.isFromFeed(entry) && shard.pace.takeFromReserve(entry.count()));
         refusals += admitted ? 0 : 1;
+        slowStart.take(admitted ? entry.count() : 0);
         return admitted;
+    }
+
+    private boolean isTooSudden(OwnedShard shard, Entry entry) {
+        return !slowStart.hasRoomFor(1) && shard.pace.hasGuide() && feeds.isFromFeed(entry);
     }
 
     void report(Map<String, Long> figures) {
