@@ -29,7 +29,6 @@ final class FeedPacer {
     private final Metadata metadata;
     private final OwnedShards shards;
     private final FeedDetector feeds = new FeedDetector();
-    private final SlowStart slowStart = new SlowStart();
     private final Set<String> asking = new HashSet<>();
     private Loop.Timer nextPoll;
     private boolean pollsSoon;
@@ -46,8 +45,7 @@ final class FeedPacer {
 
     /** Call it with each append, before {@link #admits}. */
     void observe(List<Entry> entries) {
-        slowStart.advanceTo(loop.nowNs());
-        if (limitedShards > 0 || !slowStart.hasRoomFor(entries.stream().mapToLong(Entry::count).sum())) {
+        if (limitedShards > 0) {
             feeds.observe(entries, loop.nowNs());
         }
     }
@@ -61,16 +59,12 @@ final class FeedPacer {
             nextPoll = loop.schedule(Duration.ZERO, this::poll);
         }
         boolean admitted = log == null
-                || (!isTooSudden(shard, entry) && (limitedShards == 0 || shard.pace.admits(log.next())))
+                || limitedShards == 0
+                || shard.pace.admits(log.next())
                 || !log.isNew(entry)
                 || (!feeds.isFromFeed(entry) && shard.pace.takeFromReserve(entry.count()));
         refusals += admitted ? 0 : 1;
-        slowStart.take(admitted ? entry.count() : 0);
         return admitted;
-    }
-
-    private boolean isTooSudden(OwnedShard shard, Entry entry) {
-        return !slowStart.hasRoomFor(1) && shard.pace.hasGuide() && feeds.isFromFeed(entry);
     }
 
     void report(Map<String, Long> figures) {

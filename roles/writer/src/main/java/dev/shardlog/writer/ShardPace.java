@@ -156,11 +156,6 @@ final class ShardPace {
         return isLimited() || swamped || lostCopy;
     }
 
-    /** Whether any copy counts. */
-    boolean hasGuide() {
-        return hasGuide;
-    }
-
     boolean isLimited() {
         return limited && hasGuide;
     }
