@@ -6,7 +6,7 @@
 
 **Cause.** The commit that adopts a copy makes its original dead, on objects or in spare packs. The copy is packed only at its shard's next turn, after any backlog.
 
-**Fix.** The metadata refuses a drain to brokers while the archive is on, and the archive while such a drain runs. The operator turns it off for that long, and the drained history is safe again once the lag has next fallen. Until then the lag counts from the last turn, not from that history's age: the tester saw 32 s while writes of 69 s were unpacked. The manual says so.
+**Fix.** The metadata refuses a drain to brokers while the archive is on, and the archive while such a drain runs. The operator turns it off for that long, and the drained history is safe again once the lag has next fallen. Until then [health gives no age](wrong-113.md).
 
 **Not built.** Packing each copy before it is adopted would allow both at once. It needs a new request from the coordinator to the services.
 

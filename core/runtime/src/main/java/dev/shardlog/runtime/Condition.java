@@ -83,6 +83,9 @@ public record Condition(
     /** The age of the oldest write of an indexer's partitions that no bucket has, in a segment on objects or in a snapshot. */
     public static final String RECOVERABLE_AGE_MILLIS = "recoverable_age_millis";
 
+    /** Added to the name of either age, for a figure that is there while the node cannot tell how much older the true age is. */
+    public static final String UNSURE = "_unsure";
+
     /** Starts each problem that lies in the node's bucket, which a switch to that bucket must heed. */
     public static final String BUCKET_PROBLEM = "the bucket is unfit: ";
 

@@ -350,6 +350,10 @@ final class HostedPartition {
         return exposedMillis == 0 ? 0 : exposedMillis + lagMillis();
     }
 
+    boolean isRecoverableAgeUnsure() {
+        return snapshots.isExposureUnsure();
+    }
+
     long failedWrites() {
         return replica == null ? 0 : replica.failedWrites();
     }

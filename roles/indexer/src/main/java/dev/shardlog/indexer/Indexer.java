@@ -258,6 +258,9 @@ public final class Indexer {
                         .mapToLong(HostedPartition::recoverableAgeMillis)
                         .max()
                         .orElse(0));
+        if (asked.stream().anyMatch(HostedPartition::isRecoverableAgeUnsure)) {
+            figures.put(Condition.RECOVERABLE_AGE_MILLIS + Condition.UNSURE, 1L);
+        }
         figures.put("snapshot_bytes_uploaded", around.uploadedBytes().sum());
         figures.put(Condition.SEGMENT_FIELDS, around.fields().fieldsInSegments());
         figures.put(Condition.FREE_FIELDS, around.fields().freeFields());

@@ -2,23 +2,59 @@ package dev.shardlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Health says how old the oldest write is that only brokers have. */
 @Tag("slow")
 class RecoverablePointTest {
     private final JobScene scene = new JobScene(1, Duration.ofMinutes(1));
 
-    private long ageAfter(Duration wait) {
+    private JsonNode reportAfter(Duration wait) {
         scene.world.runFor(wait);
-        return scene.ask("GET /_cluster/health", "")
-                .get("recoverable_age_millis")
-                .longValue();
+        return scene.ask("GET /_cluster/health", "").get("recoverable_age_millis");
+    }
+
+    private long ageAfter(Duration wait) {
+        return reportAfter(wait).longValue();
+    }
+
+    @Test
+    void theAgeIsUnknownAfterADrainToBrokersOrARestart() {
+        var noSnapshots = scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
+        scene.switchTo(SimCluster.OBJECTS);
+        scene.world.runFor(Duration.ofSeconds(3));
+        scene.feedFor("shop", 2);
+        scene.world.runFor(Duration.ofSeconds(3));
+        scene.switchTo(SimCluster.BROKERS);
+        assertThat(ageAfter(Duration.ofSeconds(5))).isLessThan(2000);
+
+        scene.ask("PUT /_log/backends/objects/_drain", "{\"bytes_per_second\":50000000,\"to\":\"brokers\"}");
+        assertThat(reportAfter(Duration.ofSeconds(20)).isNull())
+                .as("after the drain")
+                .isTrue();
+
+        var outage = scene.cluster.bucket().refuse(call -> true);
+        scene.ask("PUT /_log/settings", "{\"archive\":\"on\"}");
+        assertThat(reportAfter(Duration.ofSeconds(3)).isNull())
+                .as("before the first copy")
+                .isTrue();
+        outage.lift();
+        assertThat(ageAfter(Duration.ofSeconds(30))).isLessThan(2000);
+
+        scene.ask("PUT /_log/settings", "{\"archive\":\"off\"}");
+        scene.cluster.names(Role.INDEXER).forEach(scene.cluster::reboot);
+        assertThat(reportAfter(Duration.ofSeconds(10)).isNull())
+                .as("after the restart")
+                .isTrue();
+        noSnapshots.lift();
+        assertThat(ageAfter(Duration.ofMinutes(2))).isLessThan(2000);
     }
 
     @Test

@@ -58,6 +58,9 @@ public final class SparePacker {
         /** The bucket has all that was released before this, or the shard was gained then. */
         long wholeAsOfNs;
 
+        /** Whether a turn has copied it all since it was gained, and since the archive was last off. */
+        boolean wasWhole;
+
         ShardCopy(int shard, long nowNs, long dueNs) {
             this.shard = shard;
             this.wholeAsOfNs = nowNs;
@@ -100,6 +103,9 @@ public final class SparePacker {
             return;
         }
         deal();
+        if (!log.isWanted()) {
+            shards.values().forEach(copy -> copy.wasWhole = false);
+        }
         startTurns();
         if (!sweeps) {
             sweeps = true;
@@ -113,11 +119,12 @@ public final class SparePacker {
                 .mapToLong(copy -> loop.nowNs() - copy.wholeAsOfNs)
                 .max()
                 .orElse(0);
-        return log.isWanted()
-                ? Map.of(
-                        Condition.LOG_ARCHIVE_LAG_MILLIS,
-                        Duration.ofNanos(lagNs).toMillis())
-                : Map.of();
+        Map<String, Long> figures = new TreeMap<>();
+        figures.put(Condition.LOG_ARCHIVE_LAG_MILLIS, Duration.ofNanos(lagNs).toMillis());
+        if (shards.values().stream().anyMatch(copy -> !copy.wasWhole)) {
+            figures.put(Condition.LOG_ARCHIVE_LAG_MILLIS + Condition.UNSURE, 1L);
+        }
+        return log.isWanted() ? figures : Map.of();
     }
 
     public List<String> problems() {
@@ -196,6 +203,7 @@ public final class SparePacker {
                 throw unread.getFirst();
             }
             copy.wholeAsOfNs = startNs;
+            copy.wasWhole = true;
             return done;
         });
     }

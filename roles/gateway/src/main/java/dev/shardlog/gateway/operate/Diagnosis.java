@@ -202,10 +202,12 @@ final class Diagnosis {
     }
 
     private List<String> exposure() {
-        long ageMillis = exposedMillis(conditions().entrySet().stream()
-                        .filter(node -> isUp(node.getKey()))
-                        .map(node -> node.getValue().figures())
-                        .toList())
+        long ageMillis = exposedMillis(
+                        conditions().entrySet().stream()
+                                .filter(node -> isUp(node.getKey()))
+                                .map(node -> node.getValue().figures())
+                                .toList(),
+                        age -> true)
                 .orElse(0L);
         return ageMillis < EXPOSURE_PATIENCE.toMillis()
                 ? List.of()
@@ -213,21 +215,23 @@ final class Diagnosis {
                         + Duration.ofMillis(ageMillis).toMinutes() + " minutes old");
     }
 
-    /** How far back a recovery from the bucket alone would go. Null unless an indexer or a service that is up has said. */
+    /** How far back a recovery from the bucket alone would go. Null unless the indexers or the services that are up can tell. */
     static @Nullable Long recoverableAgeMillis(Status status) {
         List<Map<String, Long>> figures = status.nodes().stream()
                 .filter(node -> node.liveness().equals("up"))
                 .map(Status.NodeView::figures)
                 .toList();
-        return exposedMillis(figures)
+        return exposedMillis(
+                        figures, age -> highest(figures, age + Condition.UNSURE).isEmpty())
                 .map(age -> Math.max(
                         age, highest(figures, Condition.ARCHIVE_LAG_MILLIS).orElse(0L)))
                 .orElse(null);
     }
 
     /** A write on brokers is safe once either a snapshot or the archive of the log has it. */
-    private static Optional<Long> exposedMillis(List<Map<String, Long>> figures) {
+    private static Optional<Long> exposedMillis(List<Map<String, Long>> figures, Predicate<String> counts) {
         return Stream.of(Condition.RECOVERABLE_AGE_MILLIS, Condition.LOG_ARCHIVE_LAG_MILLIS)
+                .filter(counts)
                 .flatMap(name -> highest(figures, name).stream())
                 .min(Long::compare);
     }

@@ -2,6 +2,7 @@ package dev.shardlog.indexer.upkeep;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.KnownEnds;
 import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Loop;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For how long a partition has had writes that only brokers hold: they are in no snapshot, and in no segment in a bucket. That is
@@ -29,6 +31,10 @@ final class Exposure {
     /** Oldest first. The first has a write that only brokers hold. */
     private List<Sample> samples = new ArrayList<>();
 
+    /** Writes below these have no time here: they came before the first look, or were once found safe. */
+    private long @Nullable [] forgotten;
+
+    private boolean unsure = true;
     private long lookedNs;
 
     Exposure(Loop loop, List<Integer> shards) {
@@ -39,6 +45,9 @@ final class Exposure {
 
     /** @param covered the positions of the snapshot, if that is sound */
     void tick(ClusterState state, long[] covered, long[] applied) {
+        if (forgotten == null) {
+            forgotten = shards.stream().mapToLong(KnownEnds.shownBy(state)::of).toArray();
+        }
         if (!loop.hasElapsed(lookedNs, PERIOD)) {
             return;
         }
@@ -48,7 +57,13 @@ final class Exposure {
         long[] safe = IntStream.range(0, covered.length)
                 .mapToLong(slot -> firstOnBrokers(state, shards.get(slot), covered[slot]))
                 .toArray();
+        for (Sample sample : samples) {
+            if (Positions.reach(safe, sample.applied()) && Positions.reach(sample.applied(), forgotten)) {
+                forgotten = sample.applied();
+            }
+        }
         samples.removeIf(sample -> Positions.reach(safe, sample.applied()));
+        unsure = !Positions.reach(safe, forgotten);
         if (samples.size() > MOST_SAMPLES) {
             // Joining each two neighbours can only overstate an age.
             samples = new ArrayList<>(samples.stream()
@@ -56,6 +71,11 @@ final class Exposure {
                     .map(two -> new Sample(two.getFirst().atNs(), two.getLast().applied()))
                     .toList());
         }
+    }
+
+    /** Whether writes from before its samples may be exposed too, as after a restart, a drain to brokers or damage to the snapshot. */
+    boolean isUnsure() {
+        return unsure;
     }
 
     long millis() {

@@ -159,6 +159,10 @@ public final class Snapshots {
         return exposure.millis();
     }
 
+    public boolean isExposureUnsure() {
+        return exposure.isUnsure();
+    }
+
     public List<String> problems() {
         Snapshot stored = Snapshot.of(around.metadata().state(), partition);
         List<String> problems = new ArrayList<>(cleanup.problems());

@@ -50,7 +50,8 @@ public final class RecoverCommand extends CliCommand {
         if (result.gap()) {
             out.println("Shards go on after a gap, so that no position is given twice.");
         } else if (result.losses().isEmpty()) {
-            out.println("Every acknowledged write is kept. A shard that cannot find one waits, and health says so.");
+            out.println(
+                    "Every acknowledged write is kept, as far back as the retention. A shard that cannot find one waits, and health says so.");
         }
         out.println(
                 LocalCluster.exists(folder.dir)

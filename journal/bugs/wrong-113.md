@@ -1,0 +1,12 @@
+# wrong-113: health gave a recoverable age that was too low
+
+**Fixed** in 0.5.0, before that field was released. **Found by** an independent tester (a model), on real processes.
+
+**How it showed.** After `archive=off`, a drain to brokers and `archive=on`, health gave an age of 32 s. Losing the brokers then cost 109 and 120 of 120 writes that were 69 s old.
+
+**Cause.** Indexers and services count from when they first see a write exposed. That is only a lower bound after a restart, or when old history leaves the bucket.
+
+**Fix.** Each node says when its figure is such a bound, and health leaves those out. With none left the age is `null`.
+The first answer was a sentence in the manual, which left the number wrong. An upper bound, such as the cluster's age, would turn health yellow at each restart.
+
+**Test.** `RecoverablePointTest.theAgeIsUnknownAfterADrainToBrokersOrARestart`.
