@@ -14,9 +14,9 @@ import org.apache.lucene.search.similarities.Similarity;
  *
  * @param usual a byte for each frequency from 1: the least norm among the other documents. The last stands for all higher ones
  * @param all likewise, among all documents
- * @param norms of each document, if the postings are a list. Scoring then reads no column
+ * @param kinds the frequency and norm of each document, if the postings are a list. Scoring then reads nothing else
  */
-record Peaks(DocSet.Listed docs, long usual, long all, int mostFrequency, byte[] norms) {
+record Peaks(DocSet.Listed docs, long usual, long all, int mostFrequency, char[] kinds) {
     /** At most one document in this many is set apart. */
     static final int SHARE = 32;
 
@@ -34,7 +34,7 @@ record Peaks(DocSet.Listed docs, long usual, long all, int mostFrequency, byte[]
             throws IOException {
         Entries kinds = kindsOf(postings, column, maxDoc);
         boolean[] apart = kinds.size < FEW ? null : bestKinds(kinds, similarity);
-        byte[] norms = new byte[postings.docs() instanceof DocSet.Listed ? kinds.size : 0];
+        char[] listed = new char[postings.docs() instanceof DocSet.Listed ? kinds.size : 0];
         IntArrayList docs = new IntArrayList();
         long usual = -1;
         long all = -1;
@@ -46,22 +46,34 @@ record Peaks(DocSet.Listed docs, long usual, long all, int mostFrequency, byte[]
             } else {
                 usual = lowered(usual, kind);
             }
-            if (i < norms.length) {
-                norms[i] = (byte) kind;
+            if (i < listed.length) {
+                listed[i] = (char) kind;
             }
         }
 
         DocSet.Listed peaks = docs.isEmpty() ? DocSet.Listed.EMPTY : new DocSet.Listed(docs.toArray());
-        return new Peaks(peaks, usual, all, postings.mostFrequency(), norms);
+        return new Peaks(peaks, usual, all, postings.mostFrequency(), listed);
     }
 
     /** For a term that is too rare to have any. */
     static Peaks ofFew(int[] frequencies, int mostFrequency, byte[] norms) {
         long all = -1;
+        char[] kinds = new char[norms.length];
         for (int i = 0; i < norms.length; i++) {
-            all = lowered(all, NORMS * (Math.min(frequencies[i], FREQUENCIES) - 1) + Byte.toUnsignedInt(norms[i]));
+            kinds[i] = (char) (NORMS * (Math.min(frequencies[i], FREQUENCIES) - 1) + Byte.toUnsignedInt(norms[i]));
+            all = lowered(all, kinds[i]);
         }
-        return new Peaks(DocSet.Listed.EMPTY, all, all, mostFrequency, norms);
+        return new Peaks(DocSet.Listed.EMPTY, all, all, mostFrequency, kinds);
+    }
+
+    /** Of the document at a place in a list of postings. */
+    int normAt(int place) {
+        return kinds[place] % NORMS;
+    }
+
+    /** Likewise. It is 0 if only the postings can tell, because it is so high. */
+    int frequencyAt(int place) {
+        return (kinds[place] / NORMS + 1) % FREQUENCIES;
     }
 
     private static long lowered(long leastNorms, int kind) {

@@ -110,8 +110,8 @@ public final class Postings {
     }
 
     long bytes() {
-        long norms = docs instanceof DocSet.Listed ? docs.count() : 0;
-        long arrays = docs.bytes() + 8L * repeated.length + 4L * docs.count() / Peaks.SHARE + norms;
+        long kinds = docs instanceof DocSet.Listed ? 2L * docs.count() : 0;
+        long arrays = docs.bytes() + 8L * repeated.length + 4L * docs.count() / Peaks.SHARE + kinds;
         return docs.count() == 0 ? 0 : OBJECT_BYTES + arrays;
     }
 }

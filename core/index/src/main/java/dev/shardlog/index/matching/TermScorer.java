@@ -3,6 +3,7 @@ package dev.shardlog.index.matching;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
 import java.io.IOException;
+import java.util.Arrays;
 import org.apache.lucene.search.similarities.Similarity;
 import org.jspecify.annotations.Nullable;
 
@@ -74,8 +75,6 @@ final class TermScorer extends ScoringMatcher {
     private int scoreListed(Window matches, int[] listed, int[] places, float[] scores) {
         int[] docs = matches.docs();
         int size = matches.size();
-        byte[] lengths = peaks.norms();
-        enter(matches);
         firstListed = DocSet.gallop(listed, firstListed, listed.length, matches.base());
         int far = firstListed + NEAR * size;
         boolean leaps = far < listed.length && listed[far] < matches.end();
@@ -87,13 +86,20 @@ final class TermScorer extends ScoringMatcher {
             int next = listed[mine];
             if (doc == next) {
                 places[count] = i;
-                scores[count++] = scoreOf(doc, Byte.toUnsignedInt(lengths[mine]));
+                scores[count++] = scoreAt(mine, doc);
             }
             // Whichever is not ahead moves on, with no branch to mispredict.
             i += ~(next - doc) >>> 31;
             mine += ~(doc - next) >>> 31;
         }
         return count;
+    }
+
+    private float scoreAt(int place, int doc) {
+        int frequency = peaks.frequencyAt(place);
+        return similarity.score(
+                frequency > 0 ? frequency : postings.frequencies()[Arrays.binarySearch(postings.repeated(), doc)],
+                peaks.normAt(place));
     }
 
     private void scoreFromColumn(Window matches, float[] scores) throws IOException {

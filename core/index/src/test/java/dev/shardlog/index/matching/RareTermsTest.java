@@ -62,8 +62,10 @@ class RareTermsTest {
         List<List<Integer>> all = new ArrayList<>();
         for (int i = 0; i < docs.length; i++) {
             int repeat = Arrays.binarySearch(postings.repeated(), docs[i]);
-            all.add(List.of(docs[i], repeat < 0 ? 1 : postings.frequencies()[repeat], (int)
-                    postings.peaks(() -> null).norms()[i]));
+            int frequency = repeat < 0 ? 1 : postings.frequencies()[repeat];
+            Peaks peaks = postings.peaks(() -> null);
+            assertThat(peaks.frequencyAt(i)).isEqualTo(frequency < 8 ? frequency : 0);
+            all.add(List.of(docs[i], frequency, peaks.normAt(i)));
         }
         return all;
     }
