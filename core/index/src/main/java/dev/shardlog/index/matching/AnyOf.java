@@ -91,7 +91,7 @@ final class AnyOf extends Matcher {
     }
 
     private Window overlapsIn(Window window) throws IOException {
-        Overlaps overlaps = new Overlaps(window, least);
+        Overlaps overlaps = new Overlaps(window, least, any.size());
         for (Matcher matcher : any) {
             Window its = overlaps.enough().spare();
             matcher.addTo(its);

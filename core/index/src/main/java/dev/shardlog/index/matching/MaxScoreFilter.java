@@ -89,12 +89,16 @@ final class MaxScoreFilter implements ScoreFilter {
             anyPeaks |= parts.get(i).peaks() != null;
         }
         int termsAtPeak = anyPeaks && mostOfWeak >= needed ? fewestReaching(needed, weak, Part::most) : 0;
+        if (terms > essential && terms <= termsAtPeak) {
+            // So many terms always include an essential one, and so the first count finds those at peaks too.
+            termsAtPeak = 0;
+        }
         if (terms + termsAtPeak == 0) {
             return;
         }
         // The first count starts from an essential term.
-        Overlaps usual = new Overlaps(rivals, terms);
-        Overlaps any = new Overlaps(usual.enough(), termsAtPeak);
+        Overlaps usual = new Overlaps(rivals, terms, weak);
+        Overlaps any = new Overlaps(usual.enough(), termsAtPeak, weak);
         Window last = any.enough();
         for (int i = weak - 1; i >= 0; i--) {
             Window docs = last.spare();

@@ -6,10 +6,12 @@ final class Overlaps {
     private final long[][] atLeast;
 
     private final Window last;
+    private final int allSets;
     private int sets;
 
-    /** Takes so many of a window's spares. */
-    Overlaps(Window window, int most) {
+    /** Takes {@code most} of a window's spares. No more than {@code allSets} may be added. */
+    Overlaps(Window window, int most, int allSets) {
+        this.allSets = allSets;
         Window taken = window;
         this.atLeast = new long[most][];
         for (int count = 0; count < most; count++) {
@@ -27,23 +29,25 @@ final class Overlaps {
     /** @param starts whether the set may be a document's first */
     void add(Window set, boolean starts) {
         int most = Math.min(atLeast.length, ++sets);
+        // From a lower count, the sets that are left could not bring a document to enough.
+        int least = Math.max(starts ? 0 : 1, atLeast.length - 1 - (allSets - sets));
         if (most > 0 && !set.isMarked() && set.size() < set.wordCount() / 4) {
-            addListed(set, most, starts);
+            addListed(set, most, least);
         } else if (most > 0) {
             long[] docs = set.words();
-            for (int count = most - 1; count > 0; count--) {
+            for (int count = most - 1; count >= Math.max(1, least); count--) {
                 carry(atLeast[count - 1], docs, atLeast[count], set.wordCount());
             }
-            if (starts) {
+            if (least == 0) {
                 carry(docs, docs, atLeast[0], set.wordCount());
             }
         }
     }
 
-    private void addListed(Window set, int most, boolean starts) {
+    private void addListed(Window set, int most, int least) {
         int[] docs = set.docs();
         int base = set.base();
-        for (int count = most - 1; count >= (starts ? 0 : 1); count--) {
+        for (int count = most - 1; count >= least; count--) {
             long[] more = atLeast[count];
             long[] fewer = atLeast[Math.max(0, count - 1)];
             long first = count == 0 ? -1 : 0;
