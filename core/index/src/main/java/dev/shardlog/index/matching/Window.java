@@ -16,6 +16,11 @@ public final class Window {
     /** With more documents than this in a word, on average, they are listed eight at a time. */
     private static final int DENSE = 2;
 
+    /** With more words than this for each document, each is sought. */
+    private static final int SPARSE = 16;
+
+    private static final long[] EMPTY_WORDS = new long[MOST_DOCS / Long.SIZE];
+
     /** What a window and its spares keep between searches. A usual query needs less. */
     private static final long KEPT_BYTES = 8 << 20;
 
@@ -134,24 +139,40 @@ public final class Window {
     /** Turns it into a rising list of {@link #size} documents. The caller may move some forward, and {@link #truncate}. */
     public int[] docs() {
         if (marked) {
-            list();
+            int count = size();
+            if (count < wordCount() / SPARSE) {
+                listFew(count);
+            } else {
+                list(count);
+            }
         }
         return docs;
     }
 
+    /** The JVM compares arrays many words at a time. */
+    private void listFew(int count) {
+        int[] listed = overwrittenDocs(count);
+        for (int next = 0, place = 0, all = wordCount(); next < count; ) {
+            int span = Math.min(all - place, EMPTY_WORDS.length);
+            int empty = Arrays.mismatch(words, place, place + span, EMPTY_WORDS, 0, span);
+            place += empty < 0 ? span : empty;
+            for (long word = words[place]; word != 0; word &= word - 1) {
+                listed[next++] = base + (place << WORD_SHIFT) + Long.numberOfTrailingZeros(word);
+            }
+            place++;
+        }
+    }
+
     /** A branch on what a word holds would be mispredicted. So empty words are left out first, and the others write more than they have. */
-    private void list() {
+    private void list(int count) {
         int all = wordCount();
         filled = ArrayUtil.growNoCopy(filled, all);
         int[] places = filled;
         long[] bits = words;
-        int count = 0;
         int used = 0;
         for (int i = 0; i < all; i++) {
-            int some = Long.bitCount(bits[i]);
             places[used] = i;
-            used += -some >>> 31;
-            count += some;
+            used += -Long.bitCount(bits[i]) >>> 31;
         }
         int[] listed = overwrittenDocs(count);
         boolean dense = count > DENSE * used;

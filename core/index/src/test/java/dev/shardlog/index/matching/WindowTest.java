@@ -2,6 +2,9 @@ package dev.shardlog.index.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WindowTest {
@@ -14,6 +17,23 @@ class WindowTest {
             spare.fill().scores();
         }
         return spare;
+    }
+
+    @Test
+    void bitsAreListedAtAnyDensity() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int trial = 0; trial < 500; trial++) {
+            int base = Long.SIZE * random.nextInt(100);
+            int end = base + 1 + random.nextInt(Window.MOST_DOCS);
+            int[] docs = IntStream.concat(
+                            random.ints(random.nextInt(1 << random.nextInt(16)), base, end),
+                            IntStream.of(end - 1, base).limit(trial % 3))
+                    .sorted()
+                    .distinct()
+                    .toArray();
+            window.reset(base, end).set(docs, 0, docs.length).words();
+            assertThat(Arrays.copyOf(window.docs(), window.size())).isEqualTo(docs);
+        }
     }
 
     @Test
