@@ -128,7 +128,7 @@ public final class Indexer {
         });
         this.searches = new Searches(
                 around,
-                new SearchWorkers(loop, tuning.searchWorkers()),
+                SearchWorkers.cold(loop, tuning.searchWorkers()),
                 new SearchMemory(tuning.searchBytes(), around.memory().pool()));
         around.memory().lendTo(bytes -> {
             // Searches read most things only once from the files.

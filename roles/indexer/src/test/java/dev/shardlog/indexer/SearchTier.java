@@ -32,6 +32,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 /**
@@ -60,7 +61,15 @@ final class SearchTier {
     long messagesAcrossZones;
     private final Map<SimNode, SearchClient> gateways = new LinkedHashMap<>();
 
+    private final BiFunction<Loop, Integer, SearchWorkers> newWorkers;
+
+    /** Its indexers are warm. */
     SearchTier(long seed) {
+        this(seed, SearchWorkers::new);
+    }
+
+    SearchTier(long seed, BiFunction<Loop, Integer, SearchWorkers> newWorkers) {
+        this.newWorkers = newWorkers;
         world = new World(seed);
         world.wires().skipEncoding();
         NavigableMap<String, Role> roles = new TreeMap<>();
@@ -154,7 +163,7 @@ final class SearchTier {
                 new Class<?>[] {Loop.class},
                 (proxy, method, arguments) ->
                         method.getReturnType() == Worker.class ? worker : method.invoke(node, arguments));
-        SearchWorkers workers = new SearchWorkers(loop, 2);
+        SearchWorkers workers = newWorkers.apply(loop, 2);
         node.network().serve(IndexerMessages.SearchPartitions.class, search -> {
             String token = search.asker().token();
             double meanNs =

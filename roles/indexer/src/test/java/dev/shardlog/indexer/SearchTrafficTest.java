@@ -5,6 +5,7 @@ import static dev.shardlog.indexer.SearchTier.COSTLY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.indexer.SearchTier.Result;
+import dev.shardlog.indexer.search.SearchWorkers;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
@@ -85,6 +86,28 @@ class SearchTrafficTest {
         tier.world.after(Duration.ofSeconds(1), () -> tier.offer(SHOP, 4 * CAPACITY_PER_S, Duration.ofMillis(100)));
         finish(3);
         assertThat(tier.results).allMatch(result -> result.refusal() == null);
+    }
+
+    @Test
+    void theSlowFirstSearchesOfColdIndexersAreNotRefused() {
+        SearchTier cold = new SearchTier(1, SearchWorkers::cold);
+        cold.indexers.keySet().forEach(name -> cold.slowness.put(name, 5.0));
+        cold.world.after(Duration.ofSeconds(1), cold.slowness::clear);
+        cold.offer(SHOP, CAPACITY_PER_S / 2, Duration.ofSeconds(3));
+        cold.world.runFor(Duration.ofSeconds(5));
+        assertThat(cold.unfinished).isZero();
+        assertThat(cold.millis(result -> result.refusal() != null)).isEmpty();
+    }
+
+    @Test
+    void anOverloadOfColdIndexersIsRefusedAtOnceAfterSomeSeconds() {
+        SearchTier cold = new SearchTier(1, SearchWorkers::cold);
+        cold.offer(SHOP, 3 * CAPACITY_PER_S, Duration.ofSeconds(10));
+        cold.world.runFor(Duration.ofSeconds(12));
+        assertThat(cold.unfinished).isZero();
+        assertThat(cold.p99(during(SHOP, 7, 10).and(result -> result.refusal() != null))).isLessThan(100);
+        assertThat(cold.millis(during(SHOP, 7, 10).and(result -> result.refusal() == null && result.tookMs() < 1000)).length)
+                .isGreaterThan((int) (0.85 * CAPACITY_PER_S * 3));
     }
 
     @ParameterizedTest

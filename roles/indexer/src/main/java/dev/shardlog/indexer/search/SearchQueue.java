@@ -66,10 +66,12 @@ final class SearchQueue {
         meanNs += (sampleNs - meanNs) / measured;
     }
 
-    Load load() {
+    /** @param cold whether a backlog says nothing about an overload yet */
+    Load load(boolean cold) {
         double healthyNs = Math.clamp(
                 HEALTHY_PER_WORKER * meanNs, (double) StandingQueue.HEALTHY_WAIT.toNanos(), LONGEST_HEALTHY_NS);
-        return overload.update(waitNs() / healthyNs);
+        double backlog = waitNs() / healthyNs;
+        return cold ? new Load((float) backlog, false) : overload.update(backlog);
     }
 
     /** How long a new search would wait, at the present pace. */

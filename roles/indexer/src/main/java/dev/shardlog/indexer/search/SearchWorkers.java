@@ -30,6 +30,11 @@ public final class SearchWorkers {
 
     private static final Duration FADE_PERIOD = Duration.ofSeconds(1);
 
+    /** See {@link #isCold}. */
+    private static final int COLD_TASKS = 4000;
+
+    private static final Duration COLD_TIME_PER_WORKER = Duration.ofSeconds(4);
+
     private final Loop loop;
     private final int count;
     private final Map<String, SearchQueue> queues = new LinkedHashMap<>();
@@ -41,6 +46,17 @@ public final class SearchWorkers {
 
     /** How much the queue that went last had been served. One that was idle starts there, with no credit. */
     private double turnNs;
+
+    private int coldTasksLeft;
+    private long coldNsLeft;
+
+    /** For an indexer that has yet to load what searches keep of its segments, and to compile their code for its data. */
+    public static SearchWorkers cold(Loop loop, int count) {
+        SearchWorkers workers = new SearchWorkers(loop, count);
+        workers.coldTasksLeft = COLD_TASKS;
+        workers.coldNsLeft = COLD_TIME_PER_WORKER.toNanos() * 3 * count;
+        return workers;
+    }
 
     /** There are {@code count} ordinary workers, and twice as many in the background. */
     public SearchWorkers(Loop loop, int count) {
@@ -71,7 +87,15 @@ public final class SearchWorkers {
 
     public Load loadOf(String token) {
         SearchQueue queue = queues.get(token);
-        return queue == null ? Load.IDLE : queue.load();
+        return queue == null ? Load.IDLE : queue.load(isCold());
+    }
+
+    /**
+     * The first searches cost several times what the next will, so their pace foretells no wait, and their backlog is a burst. The
+     * bounds on a queue and on a real wait hold all the same. See journal/cold-indexers.md.
+     */
+    private boolean isCold() {
+        return coldTasksLeft > 0 && coldNsLeft > 0;
     }
 
     /**
@@ -100,7 +124,7 @@ public final class SearchWorkers {
     }
 
     private <T> CompletableFuture<T> enqueue(SearchQueue queue, Callable<T> task) {
-        if (queue.waiting.size() >= MAX_QUEUED_PER_WORKER * count || queue.waitNs() > LONGEST_WAIT.toNanos() * 0.75) {
+        if (queue.waiting.size() >= MAX_QUEUED_PER_WORKER * count || (!isCold() && queue.waitNs() > LONGEST_WAIT.toNanos() * 0.75)) {
             return CompletableFuture.failedFuture(Load.refusal());
         }
         if (queue.waiting.isEmpty()) {
@@ -139,7 +163,7 @@ public final class SearchWorkers {
             CompletableFuture<Worker> late = queue.waiting.removeFirst().worker();
             loop.execute(() -> late.completeExceptionally(Load.refusal()));
         }
-        boolean yields = queue.load().standing() || queue.costly;
+        boolean yields = queue.load(isCold()).standing() || queue.costly;
         if (queue.waiting.isEmpty() || (queue.costly && queue.running >= Math.max(1, count / 8))) {
             return null;
         }
@@ -162,7 +186,12 @@ public final class SearchWorkers {
             @Override
             public <T> CompletableFuture<T> run(Callable<T> task) {
                 return worker.run(task).whenComplete((value, error) -> {
-                    queue.end(chargedNs, loop.awakeNs() - startNs);
+                    long tookNs = loop.awakeNs() - startNs;
+                    queue.end(chargedNs, tookNs);
+                    if (isCold()) {
+                        coldTasksLeft--;
+                        coldNsLeft -= tookNs;
+                    }
                     workers.addFirst(worker);
                     dispatch();
                 });
