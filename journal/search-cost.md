@@ -132,3 +132,21 @@ Three changes were built, and each ran at once with the build before them. Runs 
 
 None was worth its memory and code. They are in the history as "Keep the texts of frequent hits decompressed", "Decompress a short text right after a copy of its dictionary" and "Read the keys of a batch's best hits together".
 Even free sources would leave 870 µs, so **the budget of 650 is still missed,** and cannot be met there alone. Mapping the file, fewer bytes for facets, and the cost for each segment and term were not tried in this pass.
+
+## A fourth pass, from a profile at full size
+
+In a cluster of 13 partitions and 78 indexers of 6 cores, a search cost a partition 950 µs. Of one indexer's 5,086 samples, aggregations were 35%, and their three gathers alone 16%.
+Scoring and the survey were 9% each, ruling out 10%, listing bits 7%, and sources 3.5%.
+
+Each pair of builds ran at once on the same four quiet cores, once, for 15,000 searches of 1.56 million products. The rest of the machine was busy, and a build's cost varied by 45% between pairs.
+
+| Change | text in µs, before and after | The mix |
+|---|---|---|
+| A listed document's frequency lies beside its norm, and is not sought | 794 and 778 | 1,070 and 1,048 |
+| Ruling out skips the counts of overlaps that cannot matter | 814 and 796 | 1,113 and 1,119 |
+| The few documents of a nearly empty window are sought many words at a time | 588 and 568 | 772 and 767 |
+| All three | 763 and 718 | 1,012 and 996 |
+
+So a text search gained about 6% and the mix 2%, and **the budget of 650 is still missed.** Each change alone is within the noise: kinds that it does not touch moved by up to 3%.
+
+That cluster refused searches while every indexer had 0.7 to 2.4 idle cores, and its three ordinary workers go back to the loop after each task. So a worker for three cores in four was tried, in place of one in two.
