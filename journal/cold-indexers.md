@@ -64,3 +64,23 @@ and **failed 1.4%, with a p99 of 1,534 ms**. Its cause was not shown.
 Four seconds do not finish the compiling: on three cores the script was still getting faster after 16 s, at 47 core-seconds. Going on until the first real
 request was considered, and left out once the full-size run had passed. An indexer that gets little more than one core still had a query p99 of 1 to 11 s in
 its first 20 s.
+
+## The first searches of a large catalog
+
+A cluster with 1.55 million products in each partition refused searches in its first two seconds, at a fifth of its peak. In about four seconds, an indexer's optimising compiler took 4 core-seconds, and its searches 2 to 3 more than usual.
+`PartitionBench` with its caches emptied gave the same: 500 searches took 2.6 core-seconds, in place of 0.5. Numbering the facets' terms was 31% of that, and loading columns, peaks and postings 10, 9 and 7%.
+
+Loading these ahead needs to know what will be searched, and no one of them is most of the cost. So the work stays, but its backlog no longer counts as an overload: for an indexer's first 4,000 tasks, or 4 s of all its workers if that is sooner.
+
+One indexer on four quiet cores, with 600,000 products and 8,000 writes a second. The other roles shared busy cores. One run each.
+
+| Searches refused | The first 6 s, at 350 a second | At 1,500 | At 2,200 |
+|---|---|---|---|
+| Before, with two workers | 22% | 5.7% | 8.4% |
+| A cold backlog is a burst, and [text is cheaper](search-cost.md#a-fourth-pass-from-a-profile-at-full-size) | None. The first second's p99 was 1.4 s | None | 13% |
+| Also three workers | None, and 1.0 s | None | None |
+
+- With 900,000 products and 900 to 4,000 searches a second, the first and last builds refused 75 and 50% at the start, and then 31 to 56% and 49 to 67%. In the latter run changes lagged up to 16 s, against 5.
+  Its generator ran 184 ms late on starved cores, so that may not be the workers' doing, but **a flood has no clean run with more workers.**
+- In simulated time, a first second that is five times as slow had 47% of four seconds' searches refused, and now has none. At six times it still has 1.8%, and messages nearly double, probably by late hedges to busy replicas.
+- The first seconds are as slow as before, and a catalog that is loaded into indexers that are already warm gets no such allowance.

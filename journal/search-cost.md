@@ -149,4 +149,4 @@ Each pair of builds ran at once on the same four quiet cores, once, for 15,000 s
 
 So a text search gained about 6% and the mix 2%, and **the budget of 650 is still missed.** Each change alone is within the noise: kinds that it does not touch moved by up to 3%.
 
-That cluster refused searches while every indexer had 0.7 to 2.4 idle cores, and its three ordinary workers go back to the loop after each task. So a worker for three cores in four was tried, in place of one in two.
+That cluster refused searches while every indexer had 0.7 to 2.4 idle cores, and its three ordinary workers go back to the loop after each task. So a worker for three cores in four took the place of one in two. [The figures](cold-indexers.md#the-first-searches-of-a-large-catalog) are of one small run.
