@@ -105,8 +105,10 @@ class SearchTrafficTest {
         cold.offer(SHOP, 3 * CAPACITY_PER_S, Duration.ofSeconds(10));
         cold.world.runFor(Duration.ofSeconds(12));
         assertThat(cold.unfinished).isZero();
-        assertThat(cold.p99(during(SHOP, 7, 10).and(result -> result.refusal() != null))).isLessThan(100);
-        assertThat(cold.millis(during(SHOP, 7, 10).and(result -> result.refusal() == null && result.tookMs() < 1000)).length)
+        assertThat(cold.p99(during(SHOP, 7, 10).and(result -> result.refusal() != null)))
+                .isLessThan(100);
+        assertThat(cold.millis(during(SHOP, 7, 10).and(result -> result.refusal() == null && result.tookMs() < 1000))
+                        .length)
                 .isGreaterThan((int) (0.85 * CAPACITY_PER_S * 3));
     }
 

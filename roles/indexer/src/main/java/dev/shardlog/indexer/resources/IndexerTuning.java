@@ -59,7 +59,7 @@ public record IndexerTuning(
                 Duration.ofMillis(250),
                 Math.min(heapBytes / 12, 256 << 20),
                 aimBytes / 4,
-                Math.clamp(cores / 2, 2, 16),
+                Math.clamp(Math.ceilDiv(3 * cores, 4), 2, 16),
                 8 << 20,
                 SearchMemory.shareOf(heapBytes),
                 heapBytes * 7 / 10 - HeapPool.idleBytesIn(heapBytes),

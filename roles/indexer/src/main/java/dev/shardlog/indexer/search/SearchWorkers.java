@@ -124,7 +124,8 @@ public final class SearchWorkers {
     }
 
     private <T> CompletableFuture<T> enqueue(SearchQueue queue, Callable<T> task) {
-        if (queue.waiting.size() >= MAX_QUEUED_PER_WORKER * count || (!isCold() && queue.waitNs() > LONGEST_WAIT.toNanos() * 0.75)) {
+        if (queue.waiting.size() >= MAX_QUEUED_PER_WORKER * count
+                || (!isCold() && queue.waitNs() > LONGEST_WAIT.toNanos() * 0.75)) {
             return CompletableFuture.failedFuture(Load.refusal());
         }
         if (queue.waiting.isEmpty()) {
