@@ -31,24 +31,34 @@ final class LostDeletionTest {
 
     @Test
     void aDeletionThatWasCutShortTakesNoLaterWrite() {
-        cutShortAndWriteAgain(500, NO_LOSS, Role.METADATA);
+        cutShortAndWriteAgain(createAndStallArchive(), 500, NO_LOSS, Role.METADATA);
     }
 
     @Test
     void aDeletionThatWasCutShortOnADebtTakesNoLaterWrite() {
-        cutShortAndWriteAgain(2000, ANY_LOSS, Role.METADATA);
+        cutShortAndWriteAgain(createAndStallArchive(), 2000, ANY_LOSS, Role.METADATA);
     }
 
     @Test
     void norDoesOneOnAnAddedObjectLogWhenEveryDiskIsLost() {
+        switchToAnAddedObjectLog();
+        cutShortAndWriteAgain(createAndStallArchive(), 2000, ANY_LOSS, Role.values());
+    }
+
+    @Test
+    void norIfThatLogWasAddedWhileTheArchiveStalled() {
+        SimBucket.Rule stalled = createAndStallArchive();
+        switchToAnAddedObjectLog();
+        cutShortAndWriteAgain(stalled, 2000, ANY_LOSS, Role.values());
+    }
+
+    private void switchToAnAddedObjectLog() {
         scene.cluster.add(Role.OBJECT_LOG, "added");
         scene.until("it is registered", () -> scene.cluster.state().backends().containsKey("added"));
         scene.switchTo("added");
-        cutShortAndWriteAgain(2000, ANY_LOSS, Role.values());
     }
 
-    private void cutShortAndWriteAgain(int millisUntilLoss, Declarations declared, Role... lost) {
-        SimBucket.Rule stalled = createAndStallArchive();
+    private void cutShortAndWriteAgain(SimBucket.Rule stalled, int millisUntilLoss, Declarations declared, Role... lost) {
         assertThat(scene.owner(0)).isNotEqualTo(scene.owner(1));
         Wires.Rule cut = scene.world
                 .wires()

@@ -97,9 +97,9 @@ record Assessment(
         long objectLogs = state.backends().values().stream()
                 .filter(backend -> backend.servedBy() == Role.OBJECT_LOG)
                 .count();
-        return !archived
-                || left
-                || ((brokersRemain || objectLogs > 1)
+        boolean hasAddedLog = objectLogs > 1
+                || !nodes(name -> roles.get(name) == Role.OBJECT_LOG && !state.members().containsKey(name)).isEmpty();
+        return !archived || left || ((brokersRemain || hasAddedLog)
                         && (!witnessesOfLostDebt().isEmpty() || (!last && !writersRemain)));
     }
 
