@@ -33,5 +33,5 @@ The first script for wrong-111 proved nothing, as its control showed by failing 
 ## Leads
 
 - In loss-55's case `recover` says "Every acknowledged write is kept", and the expired writes then become a gap.
-- An object log that is added during the outage, and again after the recovery, may bring a drop that loss-112's fix does not count.
-- A client that read `_primary_term` 1 before its index had an alias is not protected by loss-100's fix.
+- An object log that is added during the outage, and again after the recovery, may bring a drop. That was real, and [loss-112](bugs/loss-112.md)'s fix now counts it.
+- A client that read `_primary_term` 1 before its index had an alias is not protected by loss-100's fix. That stays, as the manual says: refusing 1 would break programs that follow 0.4.0's.

@@ -50,6 +50,17 @@ One replay was slower than a load, probably because the target's indexers idled 
 That and the smaller pages were not timed apart.
 
 **The goal of at most doubling the feeds' p99 is missed:** it is about four times that of the warm, idle cluster, and somewhat above that under a load. A job goes as fast as the indexers take its
-writes, and nothing slows it for the feeds' sake. Fewer pages in flight, or a rate that follows the writers' waits, are untried.
+writes, and nothing slows it for the feeds' sake. A rate that follows the writers' waits is untried.
+
+Smaller pages were tried with 200,000 such documents and the same feeds, in two clusters of three rounds each, on cores that other work kept busy. The second cluster did not repeat the first one's gain, so nothing was changed.
+
+| Pages in flight for each replay | Seconds | The feeds' p99, ms |
+|---|---|---|
+| Only the feeds | | 19, 29, 12; 15, 15, 28 |
+| **4 of 256 KiB** | 9.2, 6.4, 5.3; 7.0, 4.8, 8.4 | 45, 69, 19; 25, 22, 32 |
+| 1 of 256 KiB | 11.5, 8.5, 6.6 | 33, 48, 19 |
+| 4 of 64 KiB | 9.5, 8.3, 7.3; 8.2, 7.9, 8.3 | 32, 25, 24; 23, 23, 34 |
+| 2 of 64 KiB | 10.4, 8.3, 10.1; 9.9, 8.8, 11.6 | 25, 28, 23; 52, 15, 28 |
+| `load`, with the start of its JVM | 11.4, 10.4, 14.7; 12.5, 12.5, 11.4 | 26, 21, 32; 26, 47, 34 |
 
 The outside checker's `restores` passed its one run, with 5 kills and 7 pauses in 3 reindexes and 3 restores.

@@ -6,7 +6,7 @@
 
 **Cause.** It is the second form of [loss-80](loss-80.md). `recover` held writes only if brokers remained, but an added object log's bucket keeps a drop too.
 
-**Fix.** It also holds them if the cluster has had an added object log.
+**Fix.** It also holds them if the cluster has had an added object log. The first fix asked only the recovered state, and missed one that was added during the outage, so every service that `recover` knows of counts. One that it does not know of, and that joins before the shards are rebuilt, is not covered.
 
 **Test.** `LostDeletionTest.norDoesOneOnAnAddedObjectLogWhenEveryDiskIsLost` loses 5 of 8 writes without the fix.
 Those tests now append through a writer. A request to the paused indexer's gateway had looked like a held write, and failed one of them.

@@ -58,7 +58,8 @@ final class LostDeletionTest {
         scene.switchTo("added");
     }
 
-    private void cutShortAndWriteAgain(SimBucket.Rule stalled, int millisUntilLoss, Declarations declared, Role... lost) {
+    private void cutShortAndWriteAgain(
+            SimBucket.Rule stalled, int millisUntilLoss, Declarations declared, Role... lost) {
         assertThat(scene.owner(0)).isNotEqualTo(scene.owner(1));
         Wires.Rule cut = scene.world
                 .wires()

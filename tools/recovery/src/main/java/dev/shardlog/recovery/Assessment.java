@@ -98,9 +98,12 @@ record Assessment(
                 .filter(backend -> backend.servedBy() == Role.OBJECT_LOG)
                 .count();
         boolean hasAddedLog = objectLogs > 1
-                || !nodes(name -> roles.get(name) == Role.OBJECT_LOG && !state.members().containsKey(name)).isEmpty();
-        return !archived || left || ((brokersRemain || hasAddedLog)
-                        && (!witnessesOfLostDebt().isEmpty() || (!last && !writersRemain)));
+                || !nodes(name -> roles.get(name) == Role.OBJECT_LOG
+                                && !state.members().containsKey(name))
+                        .isEmpty();
+        return !archived
+                || left
+                || ((brokersRemain || hasAddedLog) && (!witnessesOfLostDebt().isEmpty() || (!last && !writersRemain)));
     }
 
     private boolean hasNotes(String name) {
