@@ -63,4 +63,6 @@ Smaller pages were tried with 200,000 such documents and the same feeds, in two 
 | 2 of 64 KiB | 10.4, 8.3, 10.1; 9.9, 8.8, 11.6 | 25, 28, 23; 52, 15, 28 |
 | `load`, with the start of its JVM | 11.4, 10.4, 14.7; 12.5, 12.5, 11.4 | 26, 21, 32; 26, 47, 34 |
 
+On 8 cores of its own, the feeds' p99 was 22, 11, 17 ms alone, 30, 25, 31 during a restore, and 31, 27, 25 with the smallest pages. A restore took 6.6, 5.6, 5.7 s, and a load 10.8, 9.7, 10.2.
+
 The outside checker's `restores` passed its one run, with 5 kills and 7 pauses in 3 reindexes and 3 restores.
