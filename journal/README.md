@@ -158,6 +158,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Measurements of 0.1.0 to 0.3.0](earlier-measurements.md) | One machine, many machines, Kafka, OpenSearch and 30 TB |
 | [Spot measurements](spot-measurements.md) | Loading a file, and following the runbook under load |
 | [The Java client's HTTP](http-client.md) | Netty connections in place of the JDK's client |
+| [The storefront's faults](storefront-faults.md) | Runs of overload and outages, a slow start that was not kept, and when to leave a slow store |
 | [A quarter of the storefront](storefront-quarter.md) | The first speed work in a whole cluster, beside 0.4.0 |
 | [One partition on real machines](one-partition-on-machines.md) | What the network costs, before the full size is tried |
 | [Many changes at once](working-side-by-side.md) | What a shared machine cost |

@@ -81,6 +81,6 @@ At 88% a price gained nothing. At 80% its steady wait halved, at about the rate 
 No setting passed either check, and none was tried against a steady load that fits, so the rate is not kept.
 
 - **The flood's first two seconds fail both checks by themselves.** They are over 1% of its samples, and a price's p99 in them was 1.1 to 2.9 s in all seven runs that recorded it. No rule for a limited shard reaches them: the limit starts at 3 s of work.
-  The next thing to try is a slow start for a sender that turns out to be a feed, and then this rate on top of it.
+  A slow start for feeds was [tried later](storefront-faults.md), without this rate, and not kept.
 - **It was a wrong guess that the apply thread's time stands for the machine's.** Applying took 0.4 of the indexers' 3.2 cores, and at 88% the cores were still nearly full. Even at 50%, queries were at several times their usual p99.
   A rate that is to leave cores free must follow inverting and merging too.
