@@ -17,8 +17,12 @@
 | `refresh-in-backlog.json` | Shared, late | Refreshes took up to 2,581, and slowed no query. **0.25% of queries failed** |
 | | Shared | Passed: 1,200, with feeds at 17,200 writes a second |
 | `query-overload.json` | Own | **47% of the best goodput.** That best was 1,930 a second, so the 2,400 offered were **not three times too many, and no refusal was measured.** Writes and the switch passed |
+| The same at `c4527c60`, with more search workers | Own, late | **56%** of a best of 1,740, **with no refusal.** Write p99 **126**, where it was 44 |
 | `catching-up.json`, `--scale 0.75` | Own, late | Caught up in 14 s. Longest write **4,143**, p99 **2,048** |
+| The same, `--scale 0.5` with 1,024 shards | Own, late | 20 s. **1,690** and **1,022** |
 | `worst-day.json` | Own | Longest writes **8,249**, 562, 596, **1,098**, **1,097** and **10,125**, and **1.06** attempts a write |
+
+**A mild overload of queries was not refused.** In the first run the median search waited a second for 19 s. The fifth that failed probably met the generator's limit of 2,000 unanswered queries. The cause is not known.
 
 ## A slow start for feeds, not kept
 
