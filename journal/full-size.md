@@ -4,3 +4,5 @@
 If not, what load do they hold, and where do the cores go? One machine cannot say what a search of 13 partitions costs 40 gateways, or what 78 readers cost the log.
 
 **Second question.** At the load that it holds, what do a killed, a cold and a frozen indexer, a cut link between two zones, and a lost zone cost, when packets are really dropped between real machines?
+
+**Third question.** With more search workers, and patience while they are cold, does the scenario hold as it is written?
