@@ -56,9 +56,9 @@ A shorter limit makes more switches bounce. These are simulated switches, of 30 
 | Limit | Store three times as slow as S3 | Four times |
 |---|---|---|
 | 800 | 0 | 5 |
-| 750 (chosen) | 0 | 10 |
+| 750 (tried) | 0 | 10 |
 | 700 | 1 | 20 |
 | 650 | 2 | 29 |
 
-With each link's commit delayed by 180 ms, three seeds of eight in `StallTest` waited about 1,030 ms before, and none waits a second now. **No real run has shown the gain.**
-The brownout alone, at `--scale 0.5` on shared cores, cost **1,198**, **1,465** and 910 with the new limit.
+With each link's commit delayed by 180 ms, three seeds of eight in `StallTest` waited about 1,030 ms before, and none waited a second with 750. **No real run has shown the gain.**
+The brownout alone, at `--scale 0.5` on shared cores, cost **1,198**, **1,465** and 910 with it. Its cost was shown and its gain was not, so the limit is 800 again. The trial is fcffdd59.

@@ -181,7 +181,7 @@ public record Timings(double scale) {
      * if a cut is still to answer the write within a second.
      */
     public Duration lateAppend() {
-        return millis(750);
+        return millis(800);
     }
 
     /** The time without progress after which a backend is suspect, even if there is no other. */

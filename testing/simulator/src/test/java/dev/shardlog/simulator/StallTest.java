@@ -31,8 +31,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StallTest {
     private static final Duration SECOND = ofSeconds(1);
     private static final SimCluster.Shape SHAPE = new SimCluster.Shape(9, 3, 1, 3, 3, 2);
-    private static final SimBucket.Speed BROWNOUT =
-            new SimBucket.Speed(new Latency(640, 2000), new Latency(200, 960), new Latency(320, 1600), 80);
 
     /** A settled cluster in three zones, with writes to every shard. */
     private static final class Day {
@@ -309,7 +307,7 @@ class StallTest {
     void aStoreThatIsSlowAndFailingIsLeftOnce(String start, int seed) {
         Day day = start.equals(BROKERS) ? new Day(start, seed).midSwitch() : new Day(start, seed);
         SimBucket bucket = day.cluster.bucket();
-        bucket.setSpeed(BROWNOUT);
+        bucket.setSpeed(new SimBucket.Speed(new Latency(640, 2000), new Latency(200, 960), new Latency(320, 1600), 80));
         bucket.setErrors(0.1);
         assertThat(day.longestWaitFor(ofSeconds(60))).isLessThan(SECOND);
         day.assertAllOn(BROKERS);
@@ -329,20 +327,6 @@ class StallTest {
         assertThat(day.midSwitch().longestWaitFor(ofSeconds(20))).isLessThan(SECOND);
         day.assertFallbacksAtMost(0);
         day.assertAllOn(OBJECTS);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {7, 8})
-    void aBrownoutCostsUnderASecondThoughTheCutIsAsSlowAsOnABusyMachine(int seed) {
-        Day day = new Day(OBJECTS, seed);
-        day.scene
-                .world
-                .wires()
-                .setExtraDelay(message ->
-                        !message.answer() && Nemesis.isLink(message.request()) ? ofMillis(180) : Duration.ZERO);
-        day.cluster.bucket().setSpeed(BROWNOUT);
-        assertThat(day.longestWaitFor(ofSeconds(4))).isLessThan(SECOND);
-        day.assertAllOn(BROKERS);
     }
 
     @Test
