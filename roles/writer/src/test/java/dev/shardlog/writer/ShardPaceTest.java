@@ -1,5 +1,6 @@
 package dev.shardlog.writer;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.reader.AskProgress.Progress;
@@ -32,6 +33,11 @@ class ShardPaceTest {
     private final Replica first = new Replica("first");
     private final List<Replica> replicas = List.of(first, new Replica("second"));
     private int stepsPerReport = 1;
+
+    /** How long a write takes to pass a copy that other shards keep busy, however few come with it. */
+    private int delaySteps;
+
+    private final List<Long> tails = new ArrayList<>();
     private boolean reports;
     private long tail;
     private long nowNs;
@@ -43,6 +49,7 @@ class ShardPaceTest {
             nowNs += 1_000_000_000 / STEPS_PER_SECOND;
             pace.update(tail, tail, nowNs);
             reports = step % stepsPerReport == 0;
+            tails.add(tail);
             replicas.forEach(this::work);
             for (int sent = 0; sent < perSecond / STEPS_PER_SECOND && pace.admits(tail); sent += ENTRY_WRITES) {
                 tail += ENTRY_WRITES;
@@ -52,10 +59,11 @@ class ShardPaceTest {
     }
 
     private void work(Replica replica) {
-        boolean busy = replica.getsLog && replica.applied < tail;
+        boolean busy = replica.getsLog && (replica.applied < tail || delaySteps > 0);
+        long arrived = Math.max(replica.applied, tails.get(Math.max(0, tails.size() - 1 - delaySteps)));
         replica.searchable =
                 Math.min(replica.applied, replica.searchable + replica.indexesPerSecond / STEPS_PER_SECOND);
-        replica.applied = Math.min(tail, replica.applied + (busy ? replica.appliesPerSecond / STEPS_PER_SECOND : 0));
+        replica.applied = Math.min(arrived, replica.applied + (busy ? replica.appliesPerSecond / STEPS_PER_SECOND : 0));
         replica.applied = Math.min(replica.applied, replica.searchable + replica.roomForText);
         boolean shortOfRoom = replica.applied - replica.searchable > replica.roomForText / 4 * 3;
         if (replica.answers && reports) {
@@ -126,6 +134,20 @@ class ShardPaceTest {
         feed(3 * SPEED, 60);
         feed(SPEED / 2, 7);
 
+        assertThat(pace.isLimited()).isFalse();
+    }
+
+    @Test
+    void theLimitEndsAfterAStallThoughTheCopiesStayBusyAndTakeAQuarterOfASecond() {
+        delaySteps = 5;
+        feed(SPEED / 2, 10);
+        replicas.forEach(replica -> replica.appliesPerSecond = 0);
+        feed(SPEED / 2, 2);
+        assertThat(pace.isLimited()).isTrue();
+        replicas.forEach(replica -> replica.appliesPerSecond = SPEED);
+        feed(SPEED / 2, 3);
+
+        assertThat(feed(SPEED / 2, 10)).isEqualTo(SPEED / 2);
         assertThat(pace.isLimited()).isFalse();
     }
 
