@@ -389,3 +389,23 @@ java -cp "tools/node/target/test-classes:$(ls -dt target/builds/*/lib | head -1)
     dev.shardlog.node.history.LongHistory "$(mktemp -d)" 22200 30 1024     # 2 GB of disk
 mvn test -pl backends/objects -am -Dtest=LongHistoryTest -Dshards=256 -Dsegments=219 -Dreads=2000
 ```
+
+## Release 0.4.0
+
+`whole-database.json`'s load at `c5f0bf00`: 256 shards, 100,000 writes and 1,000 queries a second, to objects and back. Times are in ms, from 25 s on.
+
+| | Goal | Three runs |
+|---|---|---|
+| Worst shard's p99 across its switch to objects | 400 | 269, 266, 207 |
+| The same, back to brokers | 400 | 250, 228, 200 |
+| All shards moved to objects | 2,000 | 1,379, 1,321, 1,129 |
+| All shards moved back | 2,000 | 346, 309, 312 |
+| Acknowledgement p99 on brokers | 25 | **38, 28**, 23 |
+| Acknowledgement p99 on objects | 300 | 193, 181, 181 |
+| Longest wait | 1,000 | 281, 282, 222 |
+| Until searchable, worst second's p99 | 1,500 | 1,015, 816, 647 |
+| Query p99 | 100 | **198, 139**, 85 |
+| Failed queries | None | None |
+| PUTs a second on objects | 150 | 136, 136, 134 |
+| Cores of all nodes | | 17.1, 16.6, 16.4 |
+| Memory of all nodes, GB | 32 | **37** |

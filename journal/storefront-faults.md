@@ -40,13 +40,13 @@ The code is in the commit "Bound how fast a writer's feeds may speed up", and th
 No pair is a fair comparison. But in the last run a price still waited 2 s in the flood's third second, as it [did before](pacing-feeds.md), and over 100 ms in every later one.
 So it was a wrong guess that a better start would be enough. A fixed first rate is also too much for a slow machine, and holds back a fast one.
 
-## A limit outlasts its cause, not fixed
+## A limit outlasts its cause
 
 In `worst-day.json` the cut-off writer cost 1.4 s, and the held takeover about 5 s. The waits of 8 and 10 s came afterwards, while entries were paced. From 30 to 37 s text showed within 0.8 s, so the indexers were keeping up,
 and yet the p99 of writes rose to 6 s. The scenario's two hot shards begin at 30 s.
 
 The likely cause is from reading, and is not shown. A window is sized from its own shard's rate, over the time that the whole copy is busy. On a copy that is always busy, a limited shard's estimate is just the rate that it was allowed.
-So the window of a shard that turns hot hardly grows, and each refusal renews its limit. The next thing to try is one window for all of a writer's shards in a partition.
+So the window of a shard that turns hot hardly grows, and each refusal renews its limit. Model replicas have since shown it, and it is fixed as [hang-91](bugs/hang-91.md).
 
 ## When to leave a slow store
 

@@ -48,3 +48,15 @@ The indexers' cores went to searching (3.4), applying (2.3), the event loop (1.6
 With the [JVMs' defaults](jvm-defaults.md), the [path of a query](query-path.md) and the apply thread's changes (cf88aa7c), the same load passed every check in three runs of three, with a query p99 of 22 to 23 ms.
 [The manual](../docs/performance.md#a-shops-storefront) has those runs. They were on faster machines than the ones above, but 0.4.0 did no better there.
 Part of the gain is the benchmark's own: its nodes now share its session, so Linux no longer starves the generator and the indexers. 0.4.0 ran with its own `bench`, and so without that.
+
+## Twice that load
+
+`storefront-half.json` failed its six checks of waits in six runs of six, and the generator ran late. No query failed. Times are in ms.
+
+| | cf88aa7c, paced | 9dc30ba6, not paced |
+|---|---|---|
+| Query p99 (limit 50) | 422, 559, 370 | 441, 251, 247 |
+| Acknowledgement p99 (25) | 316, 48, 110 | 59, 49, 76 |
+| Worst shard across its switch to objects (250) | 1,303, 339, 348 | 453, 468, 347 |
+
+The nodes took 22 cores and the generator 4.4: searching 5.4, writers 4.1, applying 3.3, the indexers' loops 1.7, inverting 1.2 and merging 0.8.

@@ -80,7 +80,10 @@ final class BacklogWindow {
         updatedNs = nowNs;
 
         unreleased = unreleased * kept + (double) (next - tail) * (1 - kept);
-        boolean prompt = !isOverdue() && recentTails.stream().noneMatch(then -> then.position() > position && (double) (nowNs - then.atNs()) >= PROMPT_SHARE * (double) toleratedNs);
+        boolean prompt = !isOverdue()
+                && recentTails.stream()
+                        .noneMatch(then -> then.position() > position
+                                && (double) (nowNs - then.atNs()) >= PROMPT_SHARE * (double) toleratedNs);
         stretch = Math.clamp(stretch * StrictMath.exp((prompt ? countedNs : -countedNs) / STRETCH_NS), 1, MOST_STRETCH);
         long window = (long) (stretch * (double) capacityIn(target.plus(gap)) + unreleased);
         // While a larger backlog drains, feeds get half of the progress, so that none stands still for that long.

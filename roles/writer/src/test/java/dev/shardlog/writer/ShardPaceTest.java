@@ -1,9 +1,9 @@
 package dev.shardlog.writer;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.reader.AskProgress.Progress;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
