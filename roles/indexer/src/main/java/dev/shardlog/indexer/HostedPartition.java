@@ -344,10 +344,8 @@ final class HostedPartition {
         return replica == null ? 0 : replica.lag().millis();
     }
 
-    /** What it has yet to apply is in no snapshot of its own either. */
     long recoverableAgeMillis() {
-        long exposedMillis = snapshots.exposedMillis();
-        return exposedMillis == 0 ? 0 : exposedMillis + lagMillis();
+        return snapshots.exposedMillis();
     }
 
     boolean isRecoverableAgeUnsure() {

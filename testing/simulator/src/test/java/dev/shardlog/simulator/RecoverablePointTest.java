@@ -58,6 +58,22 @@ class RecoverablePointTest {
     }
 
     @Test
+    void writesThatCameWhileTheIndexersSleptHaveTheirTrueAge() {
+        assertThat(ageAfter(Duration.ofSeconds(5))).isLessThan(2000);
+        scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
+        scene.cluster
+                .names(Role.INDEXER)
+                .forEach(name -> scene.cluster.node(name).pause());
+        new Http(scene.cluster, "till").sendTo("writer-1", "PUT /shop/_doc/1", "{}", null, unapplied -> {});
+        scene.world.runFor(Duration.ofSeconds(30));
+        scene.cluster
+                .names(Role.INDEXER)
+                .forEach(name -> scene.cluster.node(name).resume());
+
+        assertThat(ageAfter(Duration.ofSeconds(10))).isBetween(39_000L, 43_000L);
+    }
+
+    @Test
     void theRecoverableAgeGrowsUntilASnapshotHasTheWrites() {
         assertThat(ageAfter(Duration.ofSeconds(20))).isLessThan(2000);
         var refusal = scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));

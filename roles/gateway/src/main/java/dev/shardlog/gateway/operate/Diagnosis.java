@@ -222,7 +222,9 @@ final class Diagnosis {
                 .map(Status.NodeView::figures)
                 .toList();
         return exposedMillis(
-                        figures, age -> highest(figures, age + Condition.UNSURE).isEmpty())
+                        figures,
+                        age -> highest(figures, age + Condition.UNSURE).isEmpty()
+                                && (status.unsearchable().isEmpty() || !age.equals(Condition.RECOVERABLE_AGE_MILLIS)))
                 .map(age -> Math.max(
                         age, highest(figures, Condition.ARCHIVE_LAG_MILLIS).orElse(0L)))
                 .orElse(null);

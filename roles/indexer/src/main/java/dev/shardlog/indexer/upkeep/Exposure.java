@@ -23,7 +23,7 @@ final class Exposure {
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final int MOST_SAMPLES = 512;
 
-    private record Sample(long atNs, long[] applied) {}
+    private record Sample(long atNs, long[] ends) {}
 
     private final Loop loop;
     private final List<Integer> shards;
@@ -37,38 +37,49 @@ final class Exposure {
     private boolean unsure = true;
     private long lookedNs;
 
+    /** The last sample has every write that was acknowledged before this. */
+    private long knewAllNs;
+
     Exposure(Loop loop, List<Integer> shards) {
         this.loop = loop;
         this.shards = shards;
         this.lookedNs = loop.nowNs();
+        this.knewAllNs = lookedNs;
     }
 
-    /** @param covered the positions of the snapshot, if that is sound */
-    void tick(ClusterState state, long[] covered, long[] applied) {
+    /**
+     * @param covered the positions of the snapshot, if that is sound
+     * @param behindMillis how long ago a write that is not applied yet may have been acknowledged
+     */
+    void tick(ClusterState state, long[] covered, long[] applied, long behindMillis) {
         if (forgotten == null) {
             forgotten = shards.stream().mapToLong(KnownEnds.shownBy(state)::of).toArray();
         }
         if (!loop.hasElapsed(lookedNs, PERIOD)) {
             return;
         }
-        // The writes may have come at any time since the last look.
-        samples.add(new Sample(lookedNs, applied.clone()));
+        KnownEnds ends = KnownEnds.shownBy(state);
+        long[] known = IntStream.range(0, applied.length)
+                .mapToLong(slot -> Math.max(applied[slot], ends.of(shards.get(slot))))
+                .toArray();
+        samples.add(new Sample(knewAllNs, known));
         lookedNs = loop.nowNs();
+        knewAllNs = lookedNs - TimeUnit.MILLISECONDS.toNanos(behindMillis);
         long[] safe = IntStream.range(0, covered.length)
                 .mapToLong(slot -> firstOnBrokers(state, shards.get(slot), covered[slot]))
                 .toArray();
         for (Sample sample : samples) {
-            if (Positions.reach(safe, sample.applied()) && Positions.reach(sample.applied(), forgotten)) {
-                forgotten = sample.applied();
+            if (Positions.reach(safe, sample.ends()) && Positions.reach(sample.ends(), forgotten)) {
+                forgotten = sample.ends();
             }
         }
-        samples.removeIf(sample -> Positions.reach(safe, sample.applied()));
+        samples.removeIf(sample -> Positions.reach(safe, sample.ends()));
         unsure = !Positions.reach(safe, forgotten);
         if (samples.size() > MOST_SAMPLES) {
             // Joining each two neighbours can only overstate an age.
             samples = new ArrayList<>(samples.stream()
                     .gather(Gatherers.windowFixed(2))
-                    .map(two -> new Sample(two.getFirst().atNs(), two.getLast().applied()))
+                    .map(two -> new Sample(two.getFirst().atNs(), two.getLast().ends()))
                     .toList());
         }
     }

@@ -121,7 +121,11 @@ public final class Snapshots {
         long periodMillis = Math.clamp(state.settings().retentionMillis(), LEAST_PERIOD_MILLIS, MOST_PERIOD_MILLIS);
         commitIfDue(replica, Duration.ofMillis(periodMillis / 4));
         long[] covered = current == null ? new long[partition.shards().size()] : current.positions();
-        exposure.tick(state, isDamaged() ? new long[covered.length] : covered, replica.applied());
+        exposure.tick(
+                state,
+                isDamaged() ? new long[covered.length] : covered,
+                replica.applied(),
+                replica.lag().isLagging() ? replica.lag().stalenessMillis() : 0);
         // A split or a join of partitions waits for the first snapshots of the new ones.
         urgent = Lineage.of(replica.store(), current) == Lineage.LEADS
                 || (current == null && state.layout().isBuilding(partition.id()));
