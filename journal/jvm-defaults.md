@@ -75,3 +75,11 @@ No run met all its checks. The worst shard's p99 across the switch to objects wa
 
 At 80,000 writes a second in three partitions, a copy's 27,000 took 1.1 to 1.5 cores, searches apart; the higher figure is for one that inverts for itself. Writers' loops took 2.1 cores and brokers 1.5, and at 400,000 in the log alone 3.3 and 2.4.
 The gateways took 2.1 cores for 2,000 queries and the checker's reads. On three machines of 8 cores with one partition of 1.5 million products, a search cost an indexer 1.2 ms and a gateway 0.47.
+
+## Beside 0.4.0, at 6f1855d9
+
+Three runs each, in turn, on a machine that ran nothing else.
+
+- **The log alone, at 400,000 writes a second, was worse in each pair.** Its p99 was 65, 29 and 21 ms on 0.4.0, and 620, 70 and 43 after. The cores waited 159, 92 and 18 s for their host, and then 34, 149 and 16.
+  The cause is not known. The writers' warm-up, the lower inlining and the shared session are the suspects, and none has been tried alone.
+- With many indexers the median query p99 fell from 323 to 182 ms, which still misses its limit of 50. The generator ran late in all of 0.4.0's runs.
