@@ -45,11 +45,29 @@ The bench ran the three failures together on 256 shards. Its nodes share one ses
 | `three-failures.json`, at a tenth of its rate | 407,888 | **5.4 s** | On time |
 | `three-failures.json` again, while the load rose from 45 to 94 | 4,112,808 | **9.6 s** | 0.2 s late |
 
-A lack of CPU is the likely cause of these waits, **which no quiet run here has confirmed**.
+A lack of CPU is the likely cause of these waits. `three-failures.json` has since passed three of three on a quiet machine at `6f1855d9`, with longest waits of 3.8 to 4.0 s.
+
+## The repeat on the last code
+
+Another tester, also a model, judged a repeat on `ceab394a`, with the same seeds and limits and a load of up to 200. Of 25 runs, **18 passed, five were late, and two failed otherwise**.
+No write was lost, doubled or reordered. The records had 1,070,735 appended writes, 107,775 document writes and 134,178 gets.
+
+| Runs | Result |
+|---|---|
+| The bench's `three-failures.json`, and 17 of the checker's runs | Passed. The bench's longest wait was 4.1 s |
+| `feeds 1`, `followers 9113`, `layouts 9114`, `backends 9108` | **Late.** Sixteen appends took up to 3.05 s, where 2.2 is allowed, and four holds up to 2.23 s, where 0.7 is. Those that the judge listed met an indexer under 30 s old, on cores that were 98% busy or more |
+| `three-failures 9124` | **Late** again. Four appends took up to 2.89 s, and the three listed met an indexer that had just woken |
+| `outages 9122` | [hang-7](bugs/hang-7.md), in **four outages of five**. Fresh searches got 503, and some gets timed out. In those four a new field entered the log as the outage began, and in the fifth none did |
+| `recoveries 9123` | 57 answers differed from the judge's replay, since deletions were remembered past 60 s: one for 67 s, with no owner for about 49 of them. That [is the design](running-time.md), but the manual did not say so |
+
+The manual now says so, and the judge leaves out the time between owners. It still allows one version for each answer. It passes that record, and gives the other 23 their old verdicts.
+That record does not show that a deletion is ever forgotten.
+
+Beside these runs, the tester found **two wrong answers in health's recoverable age** ([wrong-113](check-of-the-fixes-of-losses.md)). The runs were not repeated on their fix, `1078be07`.
 
 ## The promises
 
-"Held" means that no record showed a breach.
+These are the first check's verdicts. "Held" means that no record showed a breach.
 
 | Promise | Verdict |
 |---|---|
