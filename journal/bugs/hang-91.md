@@ -9,6 +9,6 @@ each window gives a lower rate and so a smaller window. Model replicas that take
 
 **Fix.** The window widens, up to four times, while the copy lags by under a third of what is tolerated.
 
-**Cost.** A flood's backlog can now reach 0.5 s, and prices wait behind it. Copies that lag by more than that, however little they get, still shrink their window.
+**Cost.** A flood's backlog can now stay near 0.5 s, and prices wait behind it. With slow reports a window can briefly be 2 s. No real flood has been timed since. Copies that lag by more than that, however little they get, still shrink their window.
 
 **Test.** `ShardPaceTest.theLimitEndsAfterAStallThoughTheCopiesStayBusyAndTakeAQuarterOfASecond` fails without the fix.

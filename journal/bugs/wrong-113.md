@@ -10,6 +10,6 @@
 The first answer was a sentence in the manual, which left the number wrong. An upper bound, such as the cluster's age, would turn health yellow at each restart.
 
 **A second form,** which the next tester found: indexers dated a write when they applied it, so after a pause of 30 s the age was 30 s too low. One that lags now dates it from when it was last current.
-The indexers' age also counts only while every partition has a replica that answers.
+The indexers' age also counts only while every partition has a replica that answers, and not while one has just woken.
 
 **Tests.** `RecoverablePointTest.theAgeIsUnknownAfterADrainToBrokersOrARestart` and `writesThatCameWhileTheIndexersSleptHaveTheirTrueAge`.

@@ -349,7 +349,7 @@ final class HostedPartition {
     }
 
     boolean isRecoverableAgeUnsure() {
-        return snapshots.isExposureUnsure();
+        return replica == null || replica.lag().hasSlept() || snapshots.isExposureUnsure();
     }
 
     long failedWrites() {

@@ -70,7 +70,11 @@ class RecoverablePointTest {
                 .names(Role.INDEXER)
                 .forEach(name -> scene.cluster.node(name).resume());
 
-        assertThat(ageAfter(Duration.ofSeconds(10))).isBetween(39_000L, 43_000L);
+        for (int look = 0; look < 50; look++) {
+            JsonNode age = reportAfter(Duration.ofMillis(40));
+            assertThat(age.isNull() || age.longValue() >= 29_000).as("the age %s, just after they woke", age).isTrue();
+        }
+        assertThat(ageAfter(Duration.ofSeconds(8))).isBetween(39_000L, 43_000L);
     }
 
     @Test

@@ -74,7 +74,7 @@ final class Exposure {
             }
         }
         samples.removeIf(sample -> Positions.reach(safe, sample.ends()));
-        unsure = !Positions.reach(safe, forgotten);
+        unsure = !Positions.reach(safe, forgotten) || (samples.isEmpty() && behindMillis > 0);
         if (samples.size() > MOST_SAMPLES) {
             // Joining each two neighbours can only overstate an age.
             samples = new ArrayList<>(samples.stream()
