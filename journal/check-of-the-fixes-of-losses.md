@@ -22,7 +22,7 @@ Recoveries and moves used a stand-in bucket that can refuse requests and hide ke
 | `compression=true`, with and without TLS | 29,640 documents of up to 1 MiB in three zones, under kills, pauses, switches and changes of the setting | Held. The Java client was not tried |
 | wrong-111, loss-112 | The scripts that found them | Held |
 | loss-110 | The refusal; then `archive=off`, a drain, and `archive=on` | Held 35 s later. **The recoverable age is too low** until then: twice it said about 30 s, and 109 or 120 of 120 writes were lost that were 69 s old. That is [wrong-113](bugs/wrong-113.md), fixed since |
-| wrong-113, by a second tester | That drain; a restart of indexers; writes while all indexers sleep for 30 s; a partition with no live replica | Held for the first two. **Broken** twice by each of the others: health said 10 s for writes of 40 s, and 0 for one of 30 s. On `1078be07` it gives the true age or `null`, **but still said 0 for half a second** after the indexers woke |
+| wrong-113, by a second tester | That drain; a restart of indexers; writes while all indexers sleep for 30 s; a partition with no live replica | Held for the first two. **Broken** twice by each of the others: health said 10 s for writes of 40 s, and 0 for one of 30 s. On `1078be07` it gives the true age or `null`, **but still said 0 for half a second** after the indexers woke. That was fixed afterwards, and tried only by its author |
 | loss-20, loss-24 to loss-32, loss-60, wrong-35 to wrong-39, wrong-70, wrong-80, and those of upgrades | | Not tried |
 
 The first script for wrong-111 proved nothing, as its control showed by failing too. It hastened a snapshot with a retention under which no base is kept.

@@ -60,7 +60,8 @@ No write was lost, doubled or reordered. The records had 1,070,735 appended writ
 | `outages 9122` | [hang-7](bugs/hang-7.md), in **four outages of five**. Fresh searches got 503, and some gets timed out. In those four a new field entered the log as the outage began, and in the fifth none did |
 | `recoveries 9123` | 57 answers differed from the judge's replay, since deletions were remembered past 60 s: one for 67 s, with no owner for about 49 of them. That [is the design](running-time.md), but the manual did not say so |
 
-The manual now says so, and the judge leaves out the time between owners. It still allows one version for each answer. It passes that record, and gives the other 23 their old verdicts.
+The manual now says so. A judge that leaves out the time between owners (fe648220) passes that record, and gives the other 23 their old verdicts.
+A reviewer found that it also skips idle time after a takeover, and so is less strict. It was taken out, and `recoveries` can still fail in this way.
 That record does not show that a deletion is ever forgotten.
 
 Beside these runs, the tester found **two wrong answers in health's recoverable age** ([wrong-113](check-of-the-fixes-of-losses.md)). The runs were not repeated on their fix, `1078be07`.

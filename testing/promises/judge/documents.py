@@ -13,20 +13,10 @@ def is_rejected(record, old):
     return (not old and record["op"] in ("set", "add")) or isinstance(record.get("doc", {}).get("n"), str)
 
 
-def in_running_time(records):
-    """Adds `running` to one shard's records: the timestamp, less the time between owners, which ages no deletion."""
-    skipped, last = 0, None
-    for position, record in records.items():
-        if last and record["segment"].split("-")[1] != last["segment"].split("-")[1]:
-            skipped += record["timestamp"] - last["timestamp"]
-        last = record
-        yield position, record | {"running": record["timestamp"] - skipped}
-
-
 def replay(run):
     states, deletions = {}, {}
     for shard, records in run.log.items():
-        for position, record in in_running_time(records):
+        for position, record in records.items():
             sent, key = run.owner.get((shard, position)), (record["index"], record["id"])
             if not sent or not is_replayed(record["index"]):
                 continue
@@ -51,7 +41,7 @@ def apply_append(record, old):
 def apply_action(run, sent, record, old, deletions):
     key, options = (record["index"], record["id"]), sent.options
     deleted, deleted_at, deleter = deletions.get(key, (-1, -inf, None))
-    remembered = record["running"] - deleted_at < DELETION_MEMORY * 1e6
+    remembered = record["timestamp"] - deleted_at < DELETION_MEMORY * 1e6
     before = old[0] if old else deleted if remembered else -1
     version, new = options.get("version", max(before, 0) + 1), old
     if sent.verb == "update" and not old:
@@ -67,7 +57,7 @@ def apply_action(run, sent, record, old, deletions):
     else:
         if sent.verb == "delete":
             new, status, result = None, 200 if old else 404, "deleted" if old else "not_found"
-            deletions[key] = version, record["running"], sent
+            deletions[key] = version, record["timestamp"], sent
         else:
             new = [version, record["position"], old[2] | sent.doc if sent.verb == "update" else sent.doc]
             status, result = (200, "updated") if old else (201, "created")

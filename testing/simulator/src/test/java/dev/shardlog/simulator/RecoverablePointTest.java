@@ -72,7 +72,9 @@ class RecoverablePointTest {
 
         for (int look = 0; look < 50; look++) {
             JsonNode age = reportAfter(Duration.ofMillis(40));
-            assertThat(age.isNull() || age.longValue() >= 29_000).as("the age %s, just after they woke", age).isTrue();
+            assertThat(age.isNull() || age.longValue() >= 29_000)
+                    .as("the age %s, just after they woke", age)
+                    .isTrue();
         }
         assertThat(ageAfter(Duration.ofSeconds(8))).isBetween(39_000L, 43_000L);
     }

@@ -13,6 +13,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps this run of a node in the cluster's list of members, and sends its heartbeats. Construct it on its loop. */
 public final class Membership implements Presence {
+    private static final Duration OLD_REPORT = Duration.ofSeconds(3);
+
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
     private final Loop loop;
@@ -33,6 +36,7 @@ public final class Membership implements Presence {
 
     private volatile Member self;
     private volatile Condition condition = Condition.STARTING;
+    private volatile long reportedNs;
     private boolean listed;
     private boolean hasJoined;
     private boolean joining;
@@ -83,6 +87,19 @@ public final class Membership implements Presence {
     @Override
     public void report(Condition now) {
         condition = now;
+        reportedNs = loop.nowNs();
+    }
+
+    /** After a pause, a heartbeat may leave before the next report, and its ages are then too low. */
+    private Condition latestCondition() {
+        boolean old = loop.hasElapsed(reportedNs, OLD_REPORT);
+        Condition latest = condition;
+        for (String age : List.of(Condition.RECOVERABLE_AGE_MILLIS, Condition.LOG_ARCHIVE_LAG_MILLIS)) {
+            if (old && latest.figures().containsKey(age)) {
+                latest = latest.with(Map.of(age + Condition.UNSURE, 1L), List.of());
+            }
+        }
+        return latest;
     }
 
     private Member newRunOf(Member node) {
@@ -155,7 +172,7 @@ public final class Membership implements Presence {
     }
 
     private void beat() {
-        Condition said = metadata.withProblems(condition);
+        Condition said = metadata.withProblems(latestCondition());
         answeredNs.keySet().retainAll(metadata.members());
 
         for (Address member : listed ? metadata.members() : List.<Address>of()) {
