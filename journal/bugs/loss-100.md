@@ -14,3 +14,14 @@ A program that sends a constant 1 keeps working, and is not protected.
 The hash for every index: programs without aliases would see a change for nothing.
 
 **Test.** `ReindexSwapTest.aSeqNoFromTheOldIndexMatchesNothingInTheNew` gets 200 without the fix.
+
+## Term 1 stays unprotected
+
+A later reading asked whether that is a bug to fix. It is a limit, which the manual states, and the condition is true of the document that it is judged on. Two kinds of client send 1 through an alias:
+
+| Client | When it can match by chance | Why it stays |
+|---|---|---|
+| It sends a constant, as 0.4.0's manual allowed | It read before a swap, and writes after it | Its request has the same bytes as that of a client which read after the swap. Refusing both would give that one 409 for ever |
+| It sends what it read from an index with no alias | Before it writes, that index is deleted and its name made an alias. Or it read by one name and writes by another | `reindex` takes only an alias, so a read by that name has the index's own term. The rest needs a term for every index, and 0.4.0's manual promised 1 |
+
+OpenSearch has term 1 in every new index, and so has the hazard in every swap. Sequence numbers that differ between indexes would end it, but they are documented as positions.

@@ -20,6 +20,20 @@ public sealed interface ChainCommand extends Command {
             links.forEach(
                     link -> draft.changeShard(link.next().id().shard(), shard -> LateLinks.link(draft, shard, link)));
             checkpointed.forEach(id -> draft.changeChain(id.shard(), chain -> chain.checkpointed(id)));
+            // Each partition crosses a gap from its own snapshot, so those being built would differ from their parents.
+            if (!draft.layout.next().isEmpty()
+                    && links.stream()
+                            .anyMatch(link -> hasNewGap(draft, link.next().id().shard()))) {
+                CleanupHolds.adopt(draft, draft.layout.postponed().successor());
+            }
+        }
+
+        private static boolean hasNewGap(Draft draft, int shard) {
+            return !draft.before
+                    .shard(shard)
+                    .chain()
+                    .gaps()
+                    .containsAll(draft.shards().get(shard).chain().gaps());
         }
     }
 

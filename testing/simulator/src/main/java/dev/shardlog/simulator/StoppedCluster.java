@@ -13,6 +13,7 @@ import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 final class StoppedCluster {
     private final SimCluster cluster;
     private final Map<String, SimDisk> disks = new TreeMap<>();
+    private final Set<String> hidden = new HashSet<>();
 
     StoppedCluster(SimCluster cluster, Collection<String> stopped) {
         this.cluster = cluster;
@@ -47,6 +49,11 @@ final class StoppedCluster {
 
     void wipe(String name) {
         replaceDisk(name, new SimDisk(cluster.world().random()));
+    }
+
+    /** Keeps a node's configuration from {@code recover}. It still starts with the others. */
+    void hide(String name) {
+        hidden.add(name);
     }
 
     SimDisk disk(String name) {
@@ -76,6 +83,7 @@ final class StoppedCluster {
     private CompletableFuture<ClusterRecovery.Result> begin(SimNode node, Declarations declared) {
         Map<String, Role> roles = new TreeMap<>();
         cluster.names().forEach(name -> roles.put(name, cluster.roleOf(name)));
+        roles.keySet().removeAll(hidden);
         Map<String, SimDisk> ofMembers = new TreeMap<>(disks);
         ofMembers.keySet().retainAll(cluster.names(Role.METADATA));
         return new ClusterRecovery(

@@ -12,6 +12,7 @@ import dev.shardlog.recovery.Declarations;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ final class LostDeletionTest {
     private final Scene scene =
             new Scene(1, new SimCluster.Shape(2, 3, 1, 2, 3, 2, 1, Duration.ofHours(1)), SimCluster.BROKERS);
     private final Http shop = new Http(scene.cluster, "shop");
+    private final List<String> unknownToRecover = new ArrayList<>();
 
     @Test
     void aDeletionThatWasCutShortTakesNoLaterWrite() {
@@ -52,10 +54,18 @@ final class LostDeletionTest {
         cutShortAndWriteAgain(stalled, 2000, ANY_LOSS, Role.values());
     }
 
-    private void switchToAnAddedObjectLog() {
-        scene.cluster.add(Role.OBJECT_LOG, "added");
+    @Test
+    void norIfRecoverNeverKnewOfThatLog() {
+        SimBucket.Rule stalled = createAndStallArchive();
+        unknownToRecover.add(switchToAnAddedObjectLog());
+        cutShortAndWriteAgain(stalled, 2000, ANY_LOSS, Role.values());
+    }
+
+    private String switchToAnAddedObjectLog() {
+        String service = scene.cluster.add(Role.OBJECT_LOG, "added");
         scene.until("it is registered", () -> scene.cluster.state().backends().containsKey("added"));
         scene.switchTo("added");
+        return service;
     }
 
     private void cutShortAndWriteAgain(
@@ -123,6 +133,7 @@ final class LostDeletionTest {
     private void recoverWithoutIndexer(SimBucket.Rule stalled, Declarations declared, Role... lost) {
         StoppedCluster stopped = ClusterRecoveryTest.losing(scene, lost);
         stalled.lift();
+        unknownToRecover.forEach(stopped::hide);
         stopped.recover(declared);
         stopped.start();
         scene.clients.reconnect();

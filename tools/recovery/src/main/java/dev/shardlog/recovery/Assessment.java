@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Recoveries;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.documents.mapping.RecoveredNames.LostDrops;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.recovery.NodeReport.Activity;
@@ -88,12 +89,10 @@ record Assessment(
         return Set.copyOf(all ? state.shardNumbers() : givenUpShards());
     }
 
-    /** Whether the log may have a drop that the state knows nothing of. One that was logged on a debt lies on brokers, or in an added object log. */
-    boolean mayLackDeletion() {
+    /** Where the log may have a drop that the state knows nothing of. One that was logged on a debt lies on brokers, or in an added object log. */
+    LostDrops lostDrops() {
         boolean brokersRemain =
                 !nodes(name -> roles.get(name) == Role.BROKER && hasDisk(name)).isEmpty();
-        boolean writersRemain = nodes(name -> roles.get(name) == Role.WRITER && !wasLost(name) && !hasNotes(name))
-                .isEmpty();
         long objectLogs = state.backends().values().stream()
                 .filter(backend -> backend.servedBy() == Role.OBJECT_LOG)
                 .count();
@@ -101,9 +100,13 @@ record Assessment(
                 || !nodes(name -> roles.get(name) == Role.OBJECT_LOG
                                 && !state.members().containsKey(name))
                         .isEmpty();
-        return !archived
-                || left
-                || ((brokersRemain || hasAddedLog) && (!witnessesOfLostDebt().isEmpty() || (!last && !writersRemain)));
+        boolean writersRemain = nodes(name -> roles.get(name) == Role.WRITER && !wasLost(name) && !hasNotes(name))
+                .isEmpty();
+        boolean mayLackDebt = !witnessesOfLostDebt().isEmpty() || (!last && !writersRemain);
+        if (!archived || left || (mayLackDebt && (brokersRemain || hasAddedLog))) {
+            return LostDrops.ANYWHERE;
+        }
+        return mayLackDebt ? LostDrops.ON_UNKNOWN_NODES : LostDrops.NOWHERE;
     }
 
     private boolean hasNotes(String name) {

@@ -2,6 +2,9 @@ package dev.shardlog.documents.mapping;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.TimelineJump;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Wire;
@@ -14,10 +17,19 @@ import java.util.TreeMap;
  *
  * <pre>
  * deletions-in-doubt    empty; there while the log may have drops whose deletion the metadata lacks
+ * servers-without-drops the brokers and object-log services that have no such drop; there while others may yet bring one
  * </pre>
  */
 public final class RecoveredNames {
     private static final String IN_DOUBT = "deletions-in-doubt";
+    private static final String WITHOUT_DROPS = "servers-without-drops";
+
+    /** Where there may be drops whose deletion the recovered state lacks. */
+    public enum LostDrops {
+        NOWHERE,
+        ON_UNKNOWN_NODES,
+        ANYWHERE
+    }
 
     private RecoveredNames() {}
 
@@ -26,7 +38,7 @@ public final class RecoveredNames {
      * A shard whose drop lay in a gap would stay in the deleted
      * generation, so each name's last drop is then logged again.
      */
-    public static Command.Put command(TimelineJump jump, ProducerId dropper, boolean mayLackDeletion) {
+    public static Command.Put command(TimelineJump jump, ProducerId dropper, LostDrops drops) {
         ClusterState found = jump.found();
         Map<String, byte[]> writes = new TreeMap<>();
         writes.put(AliasHistory.VERSION, Wire.encode(AliasHistory.storedVersion(found) + jump.step()));
@@ -36,8 +48,10 @@ public final class RecoveredNames {
                 writes.put(Names.CLEARING + name, Wire.encode(dropper));
             }
         }
-        if (mayLackDeletion) {
+        if (drops == LostDrops.ANYWHERE) {
             writes.put(IN_DOUBT, new byte[0]);
+        } else if (drops == LostDrops.ON_UNKNOWN_NODES && !found.values().containsKey(WITHOUT_DROPS)) {
+            writes.put(WITHOUT_DROPS, Wire.encode(servers(found).toArray(String[]::new)));
         }
         return new Command.Put(Map.of(), writes, List.of());
     }
@@ -47,11 +61,33 @@ public final class RecoveredNames {
      * what the shards without the drop had acknowledged since the recovery.
      */
     public static boolean holdWrites(ClusterState state) {
-        return state.values().containsKey(IN_DOUBT) && !state.layout().isEmpty();
+        return !state.layout().isEmpty() && (state.values().containsKey(IN_DOUBT) || mayGainDrops(state));
+    }
+
+    /** A shard's rebuild takes in what any server has that has joined by then. */
+    private static boolean mayGainDrops(ClusterState state) {
+        Stored known = state.values().get(WITHOUT_DROPS);
+        return known != null
+                && (state.shards().stream().anyMatch(shard -> shard.chain().isRebuilding())
+                        || !List.of(Wire.decode(known.bytes(), String[].class)).containsAll(servers(state)));
+    }
+
+    private static List<String> servers(ClusterState state) {
+        return state.members().values().stream()
+                .filter(member -> member.role() == Role.BROKER || member.role() == Role.OBJECT_LOG)
+                .map(Member::name)
+                .toList();
+    }
+
+    /** Whether every shard has been rebuilt before any unknown server joined, so that {@link #release} need not wait. */
+    public static boolean isSettled(ClusterState state) {
+        return state.values().containsKey(WITHOUT_DROPS)
+                && !state.values().containsKey(IN_DOUBT)
+                && !mayGainDrops(state);
     }
 
     /** Commit it once the tails after a state that {@linkplain #holdWrites holds writes} have been applied. */
     public static Command.Put release() {
-        return new Command.Put(Map.of(), Map.of(), List.of(IN_DOUBT));
+        return new Command.Put(Map.of(), Map.of(), List.of(IN_DOUBT, WITHOUT_DROPS));
     }
 }

@@ -9,6 +9,7 @@ import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Done;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Records that the metadata {@linkplain Creations#areComplete has every index}, after an upgrade or a time without room.
@@ -36,14 +37,20 @@ public final class CreationCheck {
         ClusterState state = access.metadata.state();
         if (RecoveredNames.holdWrites(state)) {
             commitOnceApplied(RecoveredNames.release());
+        } else if (RecoveredNames.isSettled(state)) {
+            run(() -> access.metadata.commit(RecoveredNames.release()));
         } else if (!Creations.areComplete(state) && Creations.mayComplete(state)) {
             commitOnceApplied(Creations.complete(state));
         }
     }
 
     private void commitOnceApplied(Command command) {
+        run(() -> documents.awaitApplied().thenCompose(applied -> access.metadata.commit(command)));
+    }
+
+    private void run(Supplier<CompletableFuture<?>> step) {
         if (running.isDone()) {
-            running = documents.awaitApplied().thenCompose(applied -> access.metadata.commit(command));
+            running = step.get();
             access.loop.detach(running);
         }
     }

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Gap;
+import dev.shardlog.log.Segment;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.Failure;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Finds where each shard's log stood at an instant, by bisection, since a shard's timestamps never fall. */
@@ -22,8 +24,22 @@ record InstantFinder(JobContext around, long atMicros) {
                         shard -> around.documents()
                                 .access
                                 .persist(() -> search(shard, chainOf(shard).head(), tails[shard]))
-                                .thenAccept(stop -> stops[shard] = stop))
+                                .thenAccept(stop -> stops[shard] = pastEarlierGaps(chainOf(shard), stop)))
                 .thenApply(found -> stops);
+    }
+
+    /** A quiet shard has no write to show that a gap came before the instant, but the segment before the gap says when it ended. */
+    private long pastEarlierGaps(Chain chain, long found) {
+        long stop = found;
+        List<Segment> segments = chain.segments();
+        for (int at = 1; at < segments.size(); at++) {
+            Segment before = segments.get(at - 1);
+            Segment.End end = before.end();
+            if (end != null && before.endPosition().orElseThrow() == stop && end.atMicros() <= atMicros) {
+                stop = Math.max(stop, segments.get(at).start());
+            }
+        }
+        return stop;
     }
 
     /** All below {@code low} is no later than the instant, and all from {@code high} on is later. A gap counts as the write after it. */

@@ -308,21 +308,27 @@ public final class Snapshots {
 
     /**
      * Replicas cross a gap from their snapshot, which may have writes that the log has lost. So a restore of a later instant
-     * has to start from that one too, and it becomes a base as it is replaced.
+     * has to start from that one too, and it becomes a base as it is replaced: by the next, or by that of a new partition.
      */
     private Command.Put replacing(Snapshot next, long replaces) {
         ClusterState state = around.metadata().state();
         Command.Put plain = next.replacing(partition, replaces);
-        Base replaced = Base.ofSnapshot(
-                state, partition, ElapsedTime.millis(state), around.metadata().nowMicros());
-        if (replaced == null
-                || !Bases.areKept(state)
-                || partition.shards().stream().noneMatch(shard -> mayHoldWritesOfGap(state, replaced, shard))) {
+        if (!Bases.areKept(state)) {
             return plain;
         }
+        List<Partition> parents =
+                state.layout().isBuilding(partition.id()) ? state.layout().parentsOf(partition) : List.of();
         Map<String, Long> expected = new TreeMap<>();
         Map<String, byte[]> writes = new TreeMap<>(plain.writes());
-        replaced.pin(state, expected, writes);
+        Stream.concat(Stream.of(partition), parents.stream())
+                .flatMap(each -> Stream.ofNullable(Base.ofSnapshot(
+                        state,
+                        each,
+                        ElapsedTime.millis(state),
+                        around.metadata().nowMicros())))
+                .filter(replaced ->
+                        replaced.shards().stream().anyMatch(shard -> mayHoldWritesOfGap(state, replaced, shard)))
+                .forEach(replaced -> replaced.pin(state, expected, writes));
         expected.putAll(plain.expected());
         return new Command.Put(expected, writes, List.of());
     }
