@@ -188,6 +188,11 @@ public record ClusterState(
         return members.containsKey(name) && !settings.expected().containsKey(name) && !hasLeft(name);
     }
 
+    /** Whether a node gives up its work, for good or because its process is about to end. */
+    public boolean isHandingOver(String name) {
+        return isLeaving(name) || StoppingNodes.includes(this, name);
+    }
+
     /** Whether a node has been dismissed and let go. It stays listed, so that its name is never used again. */
     public boolean hasLeft(String name) {
         Member member = members.get(name);

@@ -112,7 +112,7 @@ public sealed interface MemberCommand extends Command {
         public void applyTo(Draft draft) {
             for (Move move : moves) {
                 Member writer = draft.before.members().get(move.to());
-                if (writer != null && writer.up() && !draft.before.isLeaving(move.to())) {
+                if (writer != null && writer.up() && !draft.before.isHandingOver(move.to())) {
                     draft.changeShard(
                             move.shard(),
                             shard -> shard.chain().epoch() == move.epoch() ? shard.ownedBy(move.to()) : shard);

@@ -28,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final ConnectionLimit.Seat seat;
     private final RequestDecoder decoder;
     private final HttpServer.Handler handler;
+    private final BooleanSupplier keepsAlive;
 
     /** What was decoded behind the request being answered. The socket is not read while there is any. */
     private final Queue<HttpObject> waiting = new ArrayDeque<>();
@@ -95,7 +97,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             HttpMemory reads,
             ConnectionLimit.Seat seat,
             RequestDecoder decoder,
-            HttpServer.Handler handler) {
+            HttpServer.Handler handler,
+            BooleanSupplier keepsAlive) {
+        this.keepsAlive = keepsAlive;
         this.loop = loop;
         this.limits = limits;
         this.requests = requests;
@@ -122,6 +126,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         updateSeat();
+    }
+
+    boolean isIdle() {
+        return state == State.CLOSED || (state == State.READING && head == null);
     }
 
     /** A body that waits is a slice of what was read, and keeps all of that. */
@@ -302,7 +310,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void reply(Channel channel, HttpRequest request, Reply reply, boolean reusable) {
         FullHttpResponse response = response(reply, !request.method().equals(HttpMethod.HEAD));
-        send(channel, response, reusable && HttpUtil.isKeepAlive(request));
+        send(channel, response, reusable && keepsAlive.getAsBoolean() && HttpUtil.isKeepAlive(request));
     }
 
     private void send(Channel channel, FullHttpResponse response, boolean keepAlive) {

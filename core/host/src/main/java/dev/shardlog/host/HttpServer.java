@@ -9,8 +9,10 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -99,6 +101,9 @@ public final class HttpServer implements AutoCloseable {
 
     private final Channel listener;
 
+    private final Set<HttpConnection> connections = new HashSet<>();
+    private boolean keepsAlive = true;
+
     /** Serves plain HTTP. */
     public HttpServer(EventLoop loop, Address address, Limits limits, Handler handler) {
         this(loop, address, Tls.OFF, limits, handler);
@@ -119,18 +124,33 @@ public final class HttpServer implements AutoCloseable {
                 .setMaxChunkSize(CHUNK_BYTES);
         HttpMemory requests = new HttpMemory(loop, limits);
         HttpMemory reads = new HttpMemory(loop, limits);
+
         this.listener = Sockets.listen(loop, address, tls::acceptHttp, channel -> {
             RequestDecoder decoder = new RequestDecoder(decoding);
+            HttpConnection connection = new HttpConnection(
+                    loop, limits, requests, reads, seats.take(channel), decoder, handler, () -> keepsAlive);
+            connections.add(connection);
+            channel.closeFuture().addListener(closed -> connections.remove(connection));
             return List.of(
                     new IdleStateHandler(0, 0, IDLE_SECONDS, TimeUnit.SECONDS),
                     decoder,
                     new HttpResponseEncoder(),
-                    new HttpConnection(loop, limits, requests, reads, seats.take(channel), decoder, handler));
+                    connection);
         });
     }
 
     public int port() {
         return Sockets.port(listener);
+    }
+
+    /** From now on each answer ends its connection, so that the client's next request may go elsewhere. Call it on the loop. */
+    public void endKeepAlive() {
+        keepsAlive = false;
+    }
+
+    /** Whether no request is being read or answered. Call it on the loop. */
+    public boolean isIdle() {
+        return connections.stream().allMatch(HttpConnection::isIdle);
     }
 
     /** Stops accepting. Open connections close with the loop. */

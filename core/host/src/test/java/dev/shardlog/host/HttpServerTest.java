@@ -103,6 +103,20 @@ class HttpServerTest implements HttpServer.Handler {
     }
 
     @Test
+    void aServerThatStopsAnswersWhatItHasTakenAndThenEndsTheConnection() throws IOException {
+        Socket client = send(post("/held", 1));
+        heldCall.join();
+        loop.execute(server::endKeepAlive);
+        server.close();
+        assertThat(loop.call(server::isIdle)).isFalse();
+
+        heldReply.complete(refusal(200, "late"));
+
+        assertThat(answers(client)).containsExactly("200", "<late>");
+        assertThat(loop.call(server::isIdle)).isTrue();
+    }
+
+    @Test
     void aLargeBodyIsRefusedAndTheConnectionGoesOn() throws IOException {
         String tooLarge = "<the request's body is larger than 1000 bytes>";
         assertThat(answers(send(post("/a", 3_000_000) + chunked(30, 100) + post("/b", BODY_LIMIT) + LAST)))

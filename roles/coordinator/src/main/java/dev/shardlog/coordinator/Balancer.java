@@ -102,7 +102,7 @@ final class Balancer {
         int[] weights = Heat.weights(state);
         Map<String, Hand> hands = new TreeMap<>();
         state.members(Role.WRITER).stream()
-                .filter(writer -> writer.up() && !state.isLeaving(writer.name()) && trusted.test(writer.name()))
+                .filter(writer -> writer.up() && !state.isHandingOver(writer.name()) && trusted.test(writer.name()))
                 .forEach(writer -> hands.put(writer.name(), new Hand(writer.name(), weights)));
         for (Shard shard : state.shards()) {
             Hand owner = hands.get(shard.owner());

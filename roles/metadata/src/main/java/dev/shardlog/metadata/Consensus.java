@@ -147,13 +147,26 @@ final class Consensus {
         Optional<Address> successor = leads() ? successors.better() : Optional.empty();
         successor.ifPresent(member -> {
             LOG.warn("The metadata leader {} has a slow disk, and hands over to {}", self, member);
-            loop.detach(node.transferLeadership(new RaftCodec.Peer(member)).handle((done, refusal) -> Done.DONE));
+            loop.detach(transferTo(member));
         });
         loop.schedule(
                 successor.isPresent()
                         ? loop.timings().settling()
                         : loop.timings().raftHeartbeat(),
                 this::watchDisk);
+    }
+
+    /** Gives the lead to a follower, if this member has it. It never fails. */
+    CompletableFuture<Done> resign() {
+        return successors
+                .quickest(flushNs -> true)
+                .filter(member -> leads())
+                .map(this::transferTo)
+                .orElseGet(Done::now);
+    }
+
+    private CompletableFuture<Done> transferTo(Address member) {
+        return node.transferLeadership(new RaftCodec.Peer(member)).handle((done, refusal) -> Done.DONE);
     }
 
     /** The member that this one takes for the leader, which may be itself. */

@@ -163,7 +163,7 @@ final class Fitness {
         if (!moves.isEmpty() && !moving) {
             writers.stream()
                     .filter(writer ->
-                            losses.containsKey(writer.name()) && !feed.state().isLeaving(writer.name()))
+                            losses.containsKey(writer.name()) && !feed.state().isHandingOver(writer.name()))
                     .forEach(writer -> LOG.warn(
                             "{} shards leave {}: {}",
                             losses.get(writer.name()),

@@ -37,7 +37,7 @@ import java.util.stream.Collectors;
  * <tr><td>is stuck in its takeover, and cannot append where the heir can</td><td>{@link Timings#patientSilence}</td></tr>
  * <tr><td>is stuck in its takeover, and misses more of its holders than the heir</td><td>{@link Timings#patientSilence}</td></tr>
  * <tr><td>is stuck in its takeover, and has no memory left while the heir has</td><td>the same</td></tr>
- * <tr><td>is leaving, or only the leader can call it</td><td>an heir has a good {@link TakeoverOutlook}</td></tr>
+ * <tr><td>is leaving or stopping, or only the leader can call it</td><td>an heir has a good {@link TakeoverOutlook}</td></tr>
  * </table>
  */
 final class Handover {
@@ -91,7 +91,7 @@ final class Handover {
         for (Writer writer : writers) {
             if (writer.undialable()
                     || writer.secluded()
-                    || state.isLeaving(writer.name())
+                    || state.isHandingOver(writer.name())
                     || !outlook.hasMemory(writer.name())
                     || !writer.condition().reach().missed().isEmpty()
                     || !missedBy(writer).isEmpty()
@@ -132,21 +132,21 @@ final class Handover {
                         .map(BackendSpec::name)
                         .noneMatch(backend -> reaches(owner, backend))
                 : !needed.stream().allMatch(backend -> reaches(owner, backend));
-        if (state.isLeaving(owner.name()) && !shard.isOpen()) {
+        if (state.isHandingOver(owner.name()) && !shard.isOpen()) {
             // Its owner cannot leave the backend either, so any other writer is as good.
-            return heir -> heir.alert() && !heir.undialable() && !state.isLeaving(heir.name());
+            return heir -> heir.alert() && !heir.undialable() && !state.isHandingOver(heir.name());
         }
         boolean isUnwritable = owner.condition().unwritable().contains(shard.number());
         return heir -> !heir.name().equals(owner.name())
                 && !heir.undialable()
-                && !state.isLeaving(heir.name())
+                && !state.isHandingOver(heir.name())
                 && needed.stream().allMatch(backend -> hasJustReached(heir, backend))
                 && (owner.undialable()
                         || (owner.secluded()
                                 && !heir.secluded()
                                 && heir.trusted()
                                 && outlook.isGood(shard, heir.name()))
-                        || (state.isLeaving(owner.name()) && outlook.isGood(shard, heir.name()))
+                        || (state.isHandingOver(owner.name()) && outlook.isGood(shard, heir.name()))
                         || (isStuck && !outlook.hasMemory(owner.name()) && outlook.hasMemory(heir.name()))
                         || (isStuck
                                 && outlook.hasMemory(heir.name())

@@ -171,6 +171,17 @@ public final class MetadataMember {
         return running != null && running.consensus().leads();
     }
 
+    /** For a member that is about to stop. Gives whether it leaves the others without an election to hold. */
+    public CompletableFuture<Boolean> resign() {
+        return !leads()
+                ? completedFuture(true)
+                : running()
+                        .consensus()
+                        .resign()
+                        .thenCompose(asked -> loop.sleep(loop.timings().feedPoll()))
+                        .thenApply(forwarded -> !leads());
+    }
+
     private void openGate() {
         try {
             gate = new Gate(

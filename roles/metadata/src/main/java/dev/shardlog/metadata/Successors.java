@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
  * Picks the follower to which a leader with a limping disk should hand over. A flush blocks the loop, so such a leader slows
@@ -54,9 +55,13 @@ final class Successors {
     /** Empty unless this member's disk is slow, and that of a follower that answers is much quicker. */
     Optional<Address> better() {
         long ownNs = measure();
+        return quickest(flushNs -> ownNs > SLOW_FLUSH.toNanos() && ownNs > TIMES_QUICKER * flushNs);
+    }
+
+    /** The follower with the quickest disk, of those that answer and whose flushes are short enough. */
+    Optional<Address> quickest(LongPredicate isShortEnough) {
         return reports.entrySet().stream()
-                .filter(report -> ownNs > SLOW_FLUSH.toNanos()
-                        && ownNs > TIMES_QUICKER * report.getValue().flushNs()
+                .filter(report -> isShortEnough.test(report.getValue().flushNs())
                         && !loop.hasBeenAwake(
                                 report.getValue().atAwakeNs(), loop.timings().election()))
                 .min(Comparator.comparingLong(report -> report.getValue().flushNs()))

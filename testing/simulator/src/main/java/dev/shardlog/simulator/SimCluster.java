@@ -300,10 +300,13 @@ public final class SimCluster {
     /** The first metadata member that runs and believes that it leads. There must be one. */
     public String leader() {
         return names(Role.METADATA).stream()
-                .filter(name -> node(name).alive()
-                        && requireNonNull(metadataMembers.get(name)).leads())
+                .filter(name -> node(name).alive() && member(name).leads())
                 .findFirst()
                 .orElseThrow();
+    }
+
+    MetadataMember member(String name) {
+        return requireNonNull(metadataMembers.get(name));
     }
 
     private static String usualBackend(Role role) {

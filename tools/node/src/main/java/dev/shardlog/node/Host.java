@@ -121,11 +121,7 @@ public final class Host {
                 self = self.usingBucketKey(keys == null ? null : keys.accessKey());
             }
             presence = ProcessFigures.addTo(
-                    new Membership(loop, metadata(), self).whenBarred(loop::fail),
-                    loop,
-                    metadata(),
-                    node.credentials(),
-                    node.diskMonitor());
+                    new Membership(loop, metadata(), self).whenBarred(loop::fail), loop, metadata(), node);
         }
         return presence;
     }

@@ -5,6 +5,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.host.Credentials;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.FolderDisk;
+import dev.shardlog.host.HttpServer;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.config.Secrets;
 import dev.shardlog.node.disk.DiskMonitor;
@@ -15,7 +16,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A running node: its configuration, its data folder and its loops. */
@@ -29,11 +32,14 @@ public final class Node implements AutoCloseable {
     private final Consumer<Throwable> onFatal;
     private final DiskMonitor diskMonitor = new DiskMonitor(System::nanoTime);
     private final List<EventLoop> loops = new ArrayList<>();
+    private final Probes probes;
+    private final Shutdown shutdown = new Shutdown();
     private @Nullable Host main;
 
     private Node(NodeConfig config, Path file, Consumer<Throwable> onFatal) throws IOException {
         this.config = config;
         this.onFatal = onFatal;
+        this.probes = new Probes(config.role(), System::nanoTime);
         this.secrets = Secrets.read(file.resolveSibling(config.secrets()));
         this.credentials = config.credentials(secrets, file);
         // Until the cluster's settings are known.
@@ -45,13 +51,23 @@ public final class Node implements AutoCloseable {
 
     /** Returns once the node listens. {@code file} is where the configuration was read. */
     public static Node start(NodeConfig config, Path file, Consumer<Throwable> onFatal) throws IOException {
+        return start(config, file, onFatal, node -> {});
+    }
+
+    /** @param beforeJoining gets the node before any work can come to it */
+    static Node start(NodeConfig config, Path file, Consumer<Throwable> onFatal, Consumer<Node> beforeJoining)
+            throws IOException {
         Node node = new Node(config, file, onFatal);
+        beforeJoining.accept(node);
         try {
             Host main = node.newHost("main");
             // The port comes first, so that a second copy of a running node stops before it joins in its place.
             main.listen();
             node.watchDisk(main, file.resolveSibling(config.data()));
             Roles.start(node, main);
+            if (config.httpPort() != null && !NodeConfig.servesHttp(config.role())) {
+                node.serveHttp(main, new HttpServer.Limits(0, 0), ProbedHandler.NO_API);
+            }
             return node;
         } catch (IOException | RuntimeException failed) {
             node.close();
@@ -63,6 +79,33 @@ public final class Node implements AutoCloseable {
         Disk scratch = new FolderDisk(folder);
         host.loop().execute(() -> diskMonitor.start(host.loop(), scratch, config.role() != Role.INDEXER));
         host.loop().execute(() -> data.scrub(host.loop()));
+    }
+
+    /** Opens the node's HTTP port, for its probes and this API. */
+    public void serveHttp(Host host, HttpServer.Limits limits, HttpServer.Handler api) {
+        shutdown.drain(
+                host.loop(),
+                new HttpServer(
+                        host.eventLoop(),
+                        config.httpListenAddress(),
+                        credentials.tls(),
+                        limits,
+                        new ProbedHandler(probes, api)));
+    }
+
+    /** Sets how the role hands over its work when the node is told to stop. It runs on the host's loop. */
+    public void handOverBy(Host host, Supplier<CompletableFuture<Boolean>> work) {
+        shutdown.handOverBy(host.loop(), work);
+    }
+
+    /** Returns when the process may end. */
+    void stop() {
+        probes.stop();
+        shutdown.run();
+    }
+
+    Probes probes() {
+        return probes;
     }
 
     DataFolder data() {

@@ -19,6 +19,9 @@ public final class NodeMain {
     /** The file that the process's output is appended to, if the node is to keep it small. */
     public static final String LOG_FILE = "shardlog.log";
 
+    /** A file of this name beside the configuration says that the whole cluster stops, so that nobody could take the node's work. */
+    public static final String FULL_STOP_FILE = "full-stop";
+
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
 
     private NodeMain() {}
@@ -45,7 +48,7 @@ public final class NodeMain {
             if (role != null && !config.role().label().equals(role)) {
                 throw Failure.invalid(file + " has the role " + config.role().label() + ", not " + role);
             }
-            try (Node _ = Node.start(config, file, NodeMain::halt)) {
+            try (Node _ = Node.start(config, file, NodeMain::halt, node -> stopOnSignal(node, file))) {
                 LOG.info("{} of cluster {} listens on {}", config.name(), config.cluster(), config.listenAddress());
                 if (Boolean.getBoolean(ATTACHED)) {
                     System.in.transferTo(OutputStream.nullOutputStream());
@@ -56,6 +59,17 @@ public final class NodeMain {
         } catch (IOException | InterruptedException | RuntimeException failed) {
             halt(failed);
         }
+    }
+
+    private static void stopOnSignal(Node node, Path file) {
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(
+                        () -> {
+                            if (!file.resolveSibling(FULL_STOP_FILE).toFile().delete()) {
+                                node.stop();
+                            }
+                        },
+                        "shutdown"));
     }
 
     /** No hook runs and nothing is flushed: after a broken invariant or a failed fsync, memory cannot be trusted. */

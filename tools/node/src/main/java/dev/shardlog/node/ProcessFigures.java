@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Adds the process's CPU time, its traffic with other zones, the end of its certificate and the state of its disk to whatever its role reports. */
+/** Adds the process's CPU time, its traffic with other zones, the end of its certificate and the state of its disk to whatever its role reports, and shows that report to the probes. */
 final class ProcessFigures {
     private static final Duration PERIOD = Duration.ofMillis(250);
 
@@ -30,21 +30,22 @@ final class ProcessFigures {
     private long crossedBytes;
     private long plainBytes;
 
-    private ProcessFigures(Loop loop, Metadata metadata, Presence presence, Credentials credentials, DiskMonitor disk) {
+    private ProcessFigures(Loop loop, Metadata metadata, Presence presence, Node node) {
         this.metadata = metadata;
-        this.disk = disk;
-        this.credentials = credentials;
+        this.disk = node.diskMonitor();
+        this.credentials = node.credentials();
         this.presence = presence;
         loop.every(PERIOD, () -> {
             cpuMicros = system.getProcessCpuTime() / 1000;
             crossedBytes = credentials.zone().crossedBytes();
             plainBytes = credentials.zone().plainBytes();
             report(condition);
+            node.probes().observe(metadata.state(), presence.name(), presence.incarnation(), condition);
         });
     }
 
-    static Presence addTo(Presence presence, Loop loop, Metadata metadata, Credentials credentials, DiskMonitor disk) {
-        return presence.reportingTo(new ProcessFigures(loop, metadata, presence, credentials, disk)::report);
+    static Presence addTo(Presence presence, Loop loop, Metadata metadata, Node node) {
+        return presence.reportingTo(new ProcessFigures(loop, metadata, presence, node)::report);
     }
 
     private void report(Condition now) {

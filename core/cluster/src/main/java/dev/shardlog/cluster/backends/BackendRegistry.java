@@ -11,6 +11,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.StoppingNodes;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
@@ -35,6 +36,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Shows one backend its part of the metadata. */
 public final class BackendRegistry implements Registry {
@@ -47,7 +49,10 @@ public final class BackendRegistry implements Registry {
     private Map<String, Member> listed = Map.of();
     private Settings settings = ClusterState.UNCREATED.settings();
     private Map<String, Stored> values = Map.of();
-    private List<String> waiting = List.of();
+
+    /** The servers that run and may get no segment: they have just been added, or are stopping. */
+    private List<String> withheld = List.of();
+
     private List<Server> servers = List.of();
     private final Map<String, Boolean> selfSufficient = new HashMap<>();
 
@@ -61,12 +66,18 @@ public final class BackendRegistry implements Registry {
     public List<Server> servers() {
         ClusterState state = metadata.state();
         Map<String, Member> members = state.members();
-        List<String> waitedBefore = waiting;
+        List<String> withheldBefore = withheld;
         if (state.values() != values || members != listed) {
             values = state.values();
-            waiting = AddedBrokers.waiting(state);
+            withheld = Stream.concat(
+                            AddedBrokers.waiting(state).stream(),
+                            members.values().stream()
+                                    .filter(member -> member.backend().equals(backend))
+                                    .map(Member::name)
+                                    .filter(name -> StoppingNodes.includes(state, name)))
+                    .toList();
         }
-        if (members != listed || state.settings() != settings || !waiting.equals(waitedBefore)) {
+        if (members != listed || state.settings() != settings || !withheld.equals(withheldBefore)) {
             settings = state.settings();
             listed = members;
             selfSufficient.clear();
@@ -77,7 +88,7 @@ public final class BackendRegistry implements Registry {
                             member.zone(),
                             member.address(),
                             member.incarnation(),
-                            member.up() && (state.isLeaving(member.name()) || waiting.contains(member.name()))
+                            member.up() && (state.isLeaving(member.name()) || withheld.contains(member.name()))
                                     ? Liveness.DOWN
                                     : member.liveness(),
                             state.isLeaving(member.name())))

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.cluster.StoppingNodes;
 import dev.shardlog.query.messages.Bugs;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.Load;
@@ -264,7 +265,7 @@ public final class ReplicaSelector {
         if ((member == null || !member.up()) && health.trusts(name)) {
             health.suspect(name, "the metadata has it as down");
         }
-        return health.trusts(name);
+        return health.trusts(name) && !StoppingNodes.includes(state, name);
     }
 
     private ReplicaLoad loadOf(String name) {

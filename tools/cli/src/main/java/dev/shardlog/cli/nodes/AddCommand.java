@@ -40,12 +40,16 @@ public final class AddCommand extends CliCommand {
         @Option(names = "--host", required = true, paramLabel = "HOST", description = "Where others reach it.")
         String host;
 
-        @Option(
-                names = "--port",
-                required = true,
-                paramLabel = "PORT",
-                description = "Its port; HTTP takes the next one.")
+        @Option(names = "--port", required = true, paramLabel = "PORT", description = "Its binary port.")
         int port;
+
+        @Option(
+                names = "--http-port",
+                paramLabel = "PORT",
+                description =
+                        "The port of its probes and API (default: the next one for a writer or an indexer, else none).")
+        @Nullable
+        Integer httpPort;
 
         @Option(names = "--zone", required = true, paramLabel = "ZONE", description = "What it may fail together with.")
         String zone;
@@ -77,7 +81,7 @@ public final class AddCommand extends CliCommand {
                             .add(role, backend, bucket) + " has started.");
             return;
         }
-        new Newcomer(role, remote.name, remote.zone, remote.host, remote.port, backend, bucket)
+        new Newcomer(role, remote.name, remote.zone, remote.host, remote.port, remote.httpPort, backend, bucket)
                 .create(remote.model, folder.dir);
         out.printf(
                 "Move %s to %s, and run there:%n  shardlog run %s --config %s%n",

@@ -3,7 +3,6 @@ package dev.shardlog.node.config;
 import static dev.shardlog.node.config.ClusterOptions.BROKERS;
 import static dev.shardlog.node.config.ClusterOptions.OBJECTS;
 import static dev.shardlog.node.config.YamlFiles.check;
-import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.cluster.BackendSpec;
@@ -48,8 +47,7 @@ public final class Blueprint {
     /** Where one node runs. */
     public record Site(Role role, String host, String zone) {}
 
-    private record Seat(
-            String name, Site site, int port, @Nullable Integer httpPort) {}
+    private record Seat(String name, Site site, int port, int httpPort) {}
 
     private final ClusterOptions options;
     private final String id = Secrets.random(ID_BYTES);
@@ -134,7 +132,7 @@ public final class Blueprint {
         PrivateFiles.replace(configFile(dir, node.name()), YamlFiles.commented(node));
     }
 
-    /** Numbers each role's nodes, and each host's ports: HTTP ones first, so that the first is a writer's API. */
+    /** Numbers each role's nodes, and each host's ports: those of APIs, so that the first is a writer's, then binary ones, then those for probes alone. */
     private static List<Seat> seat(List<Site> sites, int firstPort) {
         List<Site> ordered = sites.stream()
                 .sorted(Comparator.comparing((Site site) -> !NodeConfig.servesApi(site.role()))
@@ -146,17 +144,17 @@ public final class Blueprint {
         ordered.stream()
                 .filter(site -> NodeConfig.servesHttp(site.role()))
                 .forEach(site -> ports.merge(site.host(), 1, Integer::sum));
+        Map<String, Integer> probePorts = new HashMap<>(ports);
+        ordered.forEach(site -> probePorts.merge(site.host(), 1, Integer::sum));
         List<Seat> seats = new ArrayList<>();
         for (Site site : ordered) {
             int port = firstPort + ports.merge(site.host(), 1, Integer::sum) - 1;
-            check(NodeConfig.isPort(port), "port", "leaves too few ports for the nodes");
+            int httpPort = firstPort
+                    + (NodeConfig.servesHttp(site.role()) ? httpPorts : probePorts).merge(site.host(), 1, Integer::sum)
+                    - 1;
+            check(NodeConfig.isPort(Math.max(port, httpPort)), "port", "leaves too few ports for the nodes");
             seats.add(new Seat(
-                    site.role().label() + "-" + numbers.merge(site.role(), 1, Integer::sum),
-                    site,
-                    port,
-                    NodeConfig.servesHttp(site.role())
-                            ? firstPort + httpPorts.merge(site.host(), 1, Integer::sum) - 1
-                            : null));
+                    site.role().label() + "-" + numbers.merge(site.role(), 1, Integer::sum), site, port, httpPort));
         }
         return seats;
     }
@@ -167,7 +165,7 @@ public final class Blueprint {
                 seats.stream()
                         .filter(seat -> seat.site().role() == Role.OBJECT_STORE)
                         .sorted(Comparator.comparing(Seat::name))
-                        .map(seat -> NodeConfig.url(options.tls(), seat.site().host(), requireNonNull(seat.httpPort())))
+                        .map(seat -> NodeConfig.url(options.tls(), seat.site().host(), seat.httpPort()))
                         .toList(),
                 "us-east-1",
                 BucketConfig.BUNDLED,

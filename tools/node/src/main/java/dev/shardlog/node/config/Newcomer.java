@@ -1,6 +1,7 @@
 package dev.shardlog.node.config;
 
 import static dev.shardlog.node.config.YamlFiles.check;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.cluster.Role;
 import dev.shardlog.host.FolderDisk;
@@ -15,7 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * A node for a cluster that exists. It becomes a member by starting.
  *
- * @param port its binary port; a writer or an indexer also takes the next one, for HTTP
+ * @param port its binary port
+ * @param httpPort if null, a writer or an indexer takes the next port, and another role has no probes
  * @param backend null for the usual one of its role; an unknown name creates a backend
  * @param bucket for an object-log service, a bucket other than that of the node that it is modelled on
  */
@@ -25,6 +27,7 @@ public record Newcomer(
         String zone,
         String host,
         int port,
+        @Nullable Integer httpPort,
         @Nullable String backend,
         @Nullable OutsideBucket bucket) {
     public Newcomer {
@@ -53,8 +56,8 @@ public record Newcomer(
                 .put("host", host)
                 .put("port", port);
         tree.put("data", Blueprint.DATA_FOLDER).put("secrets", Blueprint.SECRETS_FILE);
-        if (NodeConfig.servesHttp(role)) {
-            tree.put("http_port", port + 1);
+        if (httpPort != null || NodeConfig.servesHttp(role)) {
+            tree.put("http_port", requireNonNullElse(httpPort, port + 1));
         }
         if (NodeConfig.servesBackend(role)) {
             tree.put("backend", backend != null ? backend : NodeConfig.usualBackend(role));

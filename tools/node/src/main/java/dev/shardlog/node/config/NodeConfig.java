@@ -55,7 +55,9 @@ public record NodeConfig(
         @JsonPropertyDescription("The port of the binary protocol.")
         int port,
 
-        @JsonPropertyDescription("The port of the HTTP API; on an object store, of the S3 API.") @Nullable
+        @JsonPropertyDescription(
+                "The port of /livez and /readyz, and of the HTTP API or the S3 API if the role has one.")
+        @Nullable
         Integer httpPort,
 
         @JsonPropertyDescription("The folder that holds all of the node's state.")
@@ -188,16 +190,20 @@ public record NodeConfig(
 
     /** The base URL of a writer or an indexer; otherwise empty. */
     public String apiUrl() {
-        return servesApi(role)
-                ? url(tls != null, host, requireNonNull(httpPort)).toString()
-                : "";
+        return servesApi(role) ? String.valueOf(probesUrl()) : "";
+    }
+
+    /** The base URL of {@code /livez} and {@code /readyz}, if the node has an HTTP port. */
+    public @Nullable URI probesUrl() {
+        return httpPort == null ? null : url(tls != null, host, httpPort);
     }
 
     public static boolean servesApi(Role role) {
         return role == Role.WRITER || role == Role.INDEXER;
     }
 
-    static boolean servesHttp(Role role) {
+    /** Whether the role has more than its probes on its HTTP port. */
+    public static boolean servesHttp(Role role) {
         return servesApi(role) || role == Role.OBJECT_STORE;
     }
 

@@ -34,6 +34,7 @@ public record ClusterFile(
      * @param data the folder with all of its state
      * @param address where its binary protocol listens
      * @param http the base URL of a writer or an indexer
+     * @param probes the base URL of its {@code /livez} and {@code /readyz}
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Entry(
@@ -42,7 +43,8 @@ public record ClusterFile(
             @Nullable Long pid,
             String data,
             Address address,
-            @Nullable URI http) {}
+            @Nullable URI http,
+            @Nullable URI probes) {}
 
     public static Path file(Path dir) {
         return dir.resolve("cluster.json");

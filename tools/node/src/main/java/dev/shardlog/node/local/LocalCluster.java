@@ -228,6 +228,7 @@ public final class LocalCluster {
                     manifest.options().localZone(earlier),
                     like.host(),
                     port,
+                    port + 1,
                     backend,
                     bucket);
             NodeProcesses.requireFreePorts(newcomer.configLike(model));
@@ -285,6 +286,9 @@ public final class LocalCluster {
     /** Ends every node, paused ones too, and keeps the data. Returns how many were running. */
     public synchronized int down() throws IOException, InterruptedException {
         try (FileChannel _ = lock()) {
+            manifest().nodes().stream()
+                    .filter(node -> processes.find(node).isPresent())
+                    .forEach(processes::skipHandOver);
             return end(manifest().nodes(), TERM_WAIT);
         }
     }
@@ -362,7 +366,8 @@ public final class LocalCluster {
                 pid,
                 dir.resolve(node.name()).resolve(node.data()).toString(),
                 node.address(),
-                node.apiUrl().isEmpty() ? null : URI.create(node.apiUrl()));
+                node.apiUrl().isEmpty() ? null : URI.create(node.apiUrl()),
+                node.probesUrl());
     }
 
     /** Keeps other commands from starting or stopping nodes, until it is closed. */

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.LoggerFactory;
 
 /** Starts and finds the processes of one local cluster. */
 final class NodeProcesses {
@@ -47,6 +48,7 @@ final class NodeProcesses {
     }
 
     long start(ClusterFile.Entry node, ClusterOptions cluster, LocalCluster.Lifetime lifetime) throws IOException {
+        Files.deleteIfExists(fullStopFile(node));
         boolean attach = lifetime == LocalCluster.Lifetime.THIS_PROCESS;
         List<String> command = new ArrayList<>(!attach ? List.of(DETACH) : cluster.allowFaults() ? YIELD : List.of());
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -76,6 +78,20 @@ final class NodeProcesses {
                         .arguments()
                         .filter(arguments -> List.of(arguments).contains(config(node)))
                         .isPresent());
+    }
+
+    /** Lets a node end at once on SIGTERM. If a full disk prevents that, it only takes longer. */
+    void skipHandOver(ClusterFile.Entry node) {
+        try {
+            Files.write(fullStopFile(node), new byte[0]);
+        } catch (IOException unwritable) {
+            LoggerFactory.getLogger(NodeProcesses.class)
+                    .warn("{} may be slow to stop: {}", node.name(), unwritable.toString());
+        }
+    }
+
+    private Path fullStopFile(ClusterFile.Entry node) {
+        return dir.resolve(node.name()).resolve(NodeMain.FULL_STOP_FILE);
     }
 
     Path log(String node) {

@@ -1,7 +1,6 @@
 package dev.shardlog.node.roles;
 
 import dev.shardlog.gateway.Gateway;
-import dev.shardlog.host.HttpServer;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.warmup.WarmUp;
@@ -12,7 +11,7 @@ final class GatewayPart {
     private GatewayPart() {}
 
     /** Listens only once its code is loaded. Until then a client is refused at once, and tries another node. */
-    static HttpServer start(Node node, WarmUp warmUp, HeapPool heap) {
+    static void start(Node node, WarmUp warmUp, HeapPool heap) {
         Host host = node.newHost("http");
         Gateway gateway = host.build(() -> Gateway.connect(
                 host.loop(),
@@ -23,11 +22,6 @@ final class GatewayPart {
                 node.secrets().token(),
                 heap));
         warmUp.loadCode();
-        return new HttpServer(
-                host.eventLoop(),
-                node.config().httpListenAddress(),
-                node.credentials().tls(),
-                Gateway.LIMITS.countedIn(heap),
-                gateway);
+        node.serveHttp(host, Gateway.LIMITS.countedIn(heap), gateway);
     }
 }

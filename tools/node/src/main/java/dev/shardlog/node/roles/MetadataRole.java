@@ -26,5 +26,6 @@ final class MetadataRole {
             return started;
         });
         host.joinReporting(member::condition);
+        node.handOverBy(host, member::resign);
     }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.Impose;
-import dev.shardlog.host.HttpServer;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.NodeConfig;
@@ -20,7 +19,7 @@ import java.util.NavigableMap;
 final class ObjectStoreRole {
     private ObjectStoreRole() {}
 
-    static HttpServer start(Node node, Host host) {
+    static void start(Node node, Host host) {
         NodeConfig config = node.config();
         BucketConfig.Keys keys = node.secrets().bucket();
         if (keys == null) {
@@ -36,13 +35,7 @@ final class ObjectStoreRole {
                 config.takesImpose());
         ObjectStore store = host.build(() -> new ObjectStore(
                 host.loop(), host.network(), host.newNetwork(), node.disk(), settings, StoreTuning.DEFAULT));
-        HttpServer server = new HttpServer(
-                host.eventLoop(),
-                config.httpListenAddress(),
-                node.credentials().tls(),
-                ObjectStore.HTTP_LIMITS,
-                store.handler());
+        node.serveHttp(host, ObjectStore.HTTP_LIMITS, store.handler());
         host.joinReporting(store::condition);
-        return server;
     }
 }

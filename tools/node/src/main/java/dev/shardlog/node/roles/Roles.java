@@ -2,6 +2,7 @@ package dev.shardlog.node.roles;
 
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.client.OrderlyStop;
 import dev.shardlog.coordinator.Coordinator;
 import dev.shardlog.metadata.MetadataMember;
 import dev.shardlog.node.DataFolder;
@@ -12,6 +13,7 @@ import dev.shardlog.objectstore.ObjectStore;
 import dev.shardlog.reader.LogReader;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.function.BiConsumer;
 
 /** Which class builds each role. */
@@ -37,6 +39,13 @@ public final class Roles {
             case OBJECT_STORE -> ObjectStoreRole::start;
             case INDEXER -> IndexerRole::start;
         };
+        if (EnumSet.of(Role.WRITER, Role.BROKER, Role.OBJECT_LOG, Role.INDEXER)
+                .contains(node.config().role())) {
+            node.handOverBy(
+                    main,
+                    () -> OrderlyStop.handOver(
+                            main.loop(), main.metadata(), node.config().name()));
+        }
         assembly.accept(node, main);
     }
 

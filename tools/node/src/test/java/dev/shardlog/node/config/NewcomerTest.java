@@ -27,7 +27,7 @@ class NewcomerTest {
     }
 
     private NodeConfig add() throws IOException {
-        return new Newcomer(Role.WRITER, "writer-9", "a", "127.0.0.1", 9000, null, null)
+        return new Newcomer(Role.WRITER, "writer-9", "a", "127.0.0.1", 9000, null, null, null)
                 .create(Blueprint.configFile(dir, "writer-1"), dir);
     }
 

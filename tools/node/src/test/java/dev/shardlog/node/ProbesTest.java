@@ -1,0 +1,79 @@
+package dev.shardlog.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Settings;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ProbesTest {
+    private static final Condition BEHIND = new Condition("copies of 2 segments", Map.of());
+
+    private long nowNs;
+
+    private static ClusterState joined(Role role) {
+        return ClusterState.UNCREATED
+                .apply(new Command.Create(
+                        new Settings("c", 1, 0, 1000, new TreeMap<>(Map.of("node", role))), List.of(), "brokers"))
+                .apply(new MemberCommand.Join(
+                        new Member("node", role, "", "", new Address("node", 1), "", 7, Liveness.UP), 0));
+    }
+
+    private static List<Integer> liveAndReady(Probes probes) {
+        return List.of(
+                probes.answer("GET", "/livez").status(),
+                probes.answer("HEAD", "/readyz?verbose").status());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"METADATA", "BROKER", "OBJECT_STORE", "INDEXER"})
+    void aRoleWithCopiesIsReadyOnlyWhileThisRunHasThemAll(Role role) {
+        Probes probes = new Probes(role, () -> nowNs);
+        assertThat(liveAndReady(probes)).containsExactly(200, 503);
+        probes.observe(joined(role), "node", 8, Condition.READY);
+        assertThat(liveAndReady(probes)).as("the cluster lists its last run").containsExactly(200, 503);
+        probes.observe(joined(role), "node", 7, Condition.READY);
+        assertThat(liveAndReady(probes)).containsExactly(200, 200);
+        probes.observe(joined(role), "node", 7, BEHIND);
+        assertThat(liveAndReady(probes)).containsExactly(200, 503);
+    }
+
+    @Test
+    void aWriterIsNotReadyBeforeItHasOpenedAShard() {
+        Probes probes = new Probes(Role.WRITER, () -> nowNs);
+        probes.observe(joined(Role.WRITER), "node", 7, Condition.READY);
+        assertThat(liveAndReady(probes)).containsExactly(200, 503);
+    }
+
+    @Test
+    void aStuckLoopFailsBothAndAStopOnlyReadiness() {
+        Probes probes = new Probes(Role.COORDINATOR, () -> nowNs);
+        probes.observe(joined(Role.COORDINATOR), "node", 7, BEHIND);
+        assertThat(liveAndReady(probes)).containsExactly(200, 200);
+        nowNs += Duration.ofMinutes(1).toNanos();
+        assertThat(liveAndReady(probes)).containsExactly(503, 503);
+        probes.stop();
+        probes.observe(joined(Role.COORDINATOR), "node", 7, Condition.READY);
+        assertThat(liveAndReady(probes)).containsExactly(200, 503);
+    }
+
+    @Test
+    void anIndexOfTheSameNameKeepsItsOtherRoutes() {
+        Probes probes = new Probes(Role.WRITER, () -> nowNs);
+        assertThat(probes.answer("PUT", "/livez")).isNull();
+        assertThat(probes.answer("GET", "/livez/_search")).isNull();
+    }
+}
