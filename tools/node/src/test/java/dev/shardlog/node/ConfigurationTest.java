@@ -129,6 +129,17 @@ class ConfigurationTest {
     }
 
     @Test
+    void aMountedSecretIsALinkToAFileThatOnlyItsGroupCanAlsoRead() throws IOException {
+        Path file = dir.resolve("writer-1/secrets.yaml");
+        Path mounted = Files.createSymbolicLink(dir.resolve("mounted.yaml"), file);
+
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r-----"));
+        assertThat(Secrets.read(mounted).token()).isEqualTo(blueprint.token());
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+        assertThatThrownBy(() -> Secrets.read(mounted)).hasMessageContaining("0440");
+    }
+
+    @Test
     void aClusterIsNotCreatedOverAnother() {
         assertThatThrownBy(() -> blueprint.create(dir)).hasMessageContaining("exists already");
     }

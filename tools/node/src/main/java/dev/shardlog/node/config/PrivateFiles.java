@@ -18,10 +18,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 public final class PrivateFiles {
     private PrivateFiles() {}
 
-    /** Refuses a file that others can read or change. */
+    /** Refuses a file that others can read or change. Its group may read one that nobody can change, which is how Kubernetes mounts a secret. */
     static void require(Path file) throws IOException {
-        if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
-            throw Failure.invalid("other users have access to " + file + "; run chmod 600 on it");
+        String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+        if (!mode.endsWith("------") && !mode.equals("r--r-----")) {
+            throw Failure.invalid(
+                    "other users have access to " + file + "; run chmod 600 on it, or mount it with mode 0440");
         }
     }
 

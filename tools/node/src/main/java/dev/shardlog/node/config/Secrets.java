@@ -30,7 +30,7 @@ public record Secrets(
         check(token.matches("\\p{Graph}{" + MIN_LENGTH + "," + MAX_LENGTH + "}"), "token", rule);
     }
 
-    /** Refuses a file that others can read or change. */
+    /** Refuses a file that is not {@linkplain PrivateFiles#require private}. */
     public static Secrets read(Path file) throws IOException {
         Secrets secrets = YamlFiles.read(file, Secrets.class);
         PrivateFiles.require(file);
