@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import java.util.OptionalDouble;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.messages.IndexerMessages.Part;
@@ -30,6 +31,7 @@ final class FetchPhase {
     private final GroupSearch group;
     private final Search search;
     private final Search brief;
+    private final OptionalDouble ceiling;
     private final @Nullable Statistics statistics;
 
     /** By scope, how many more sources to ask for on each side of a late page. It doubles, so changing documents cannot outrun it. */
@@ -40,8 +42,12 @@ final class FetchPhase {
     /** A hit has changed since it was found. Its new source might not match, so the group must search again. */
     private boolean outdated;
 
-    /** @param brief what the group was asked first */
-    FetchPhase(GroupSearch group, Search search, Search brief, @Nullable Statistics statistics) {
+    /**
+     * @param brief what the group was asked first
+     * @param ceiling if that was a draft, more than any match scores that it left out
+     */
+    FetchPhase(GroupSearch group, Search search, Search brief, OptionalDouble ceiling, @Nullable Statistics statistics) {
+        this.ceiling = ceiling;
         this.group = group;
         this.search = search;
         this.brief = brief;
@@ -64,7 +70,8 @@ final class FetchPhase {
                 }
             }
         }
-        if (mayHaveMore || outdated) {
+        // The cut falls if other groups' hits have gone meanwhile.
+        if ((ceiling.isPresent() ? ceiling.getAsDouble() > Ranking.cut(search, best) : mayHaveMore) || outdated) {
             whole = true;
             asked.add(group.find(
                     search.withTop(search.page().top(), 0, search.page().top()), statistics));

@@ -1,5 +1,10 @@
 package dev.shardlog.query;
 
+import dev.shardlog.query.hits.SearchHit;
+import dev.shardlog.query.hits.Paging;
+import dev.shardlog.query.scores.Bm25;
+import dev.shardlog.query.scores.Draft;
+import static java.util.Objects.requireNonNull;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Write;
@@ -27,6 +32,7 @@ final class GroupSearch {
     private final LongAccumulator lagMillis;
     private final AtomicBoolean timedOut;
     private List<Part> parts = List.of();
+    private IndexerMessages.@Nullable Drafts drafts;
 
     /** What {@link #parts} count as in the caller's memory. */
     private long bytes;
@@ -64,15 +70,51 @@ final class GroupSearch {
     }
 
     CompletableFuture<Done> find(Search wanted, @Nullable Statistics statistics) {
-        return ask(again -> new IndexerMessages.SearchPartitions(group.targets(), wanted, statistics, asker, again))
+        return search(wanted, statistics, false);
+    }
+
+    /** Searches and surveys at once. Its parts mean nothing until they have been {@linkplain #rescore rescored}. */
+    CompletableFuture<Statistics> draft(Search wanted) {
+        return search(wanted, null, true).thenApply(done -> requireNonNull(drafts).own());
+    }
+
+    private CompletableFuture<Done> search(Search wanted, @Nullable Statistics statistics, boolean drafting) {
+        return ask(again -> new IndexerMessages.SearchPartitions(group.targets(), wanted, statistics, drafting, asker, again))
                 .thenApply(answer -> {
                     memory.add(answer.found().bytes() - bytes);
                     lagMillis.accumulate(answer.lagMillis());
                     timedOut.compareAndSet(false, answer.found().timedOut());
                     bytes = answer.found().bytes();
                     parts = new ArrayList<>(answer.found().parts());
+                    drafts = answer.found().drafts();
                     return Done.DONE;
                 });
+    }
+
+    /**
+     * Gives the hits of a draft their true scores and order.
+     *
+     * @return more than any match scores that it left out
+     */
+    double rescore(Paging page, Statistics statistics) {
+        IndexerMessages.Drafts drafted = requireNonNull(drafts);
+        double ceiling = parts.isEmpty() ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+        for (int scope = 0; scope < parts.size(); scope++) {
+            Part part = parts.get(scope);
+            Draft draft = drafted.byScope().get(scope);
+            List<Bm25> whole = draft.scorers(statistics);
+            List<SearchHit> hits = new ArrayList<>(part.best().size());
+            for (SearchHit hit : part.best()) {
+                hits.add(new SearchHit(draft.hits().get(hits.size()).score(whole), hit.sort(), hit.document(), hit.details()));
+            }
+            hits.sort(page::compare);
+            if (hits.size() == page.top()) {
+                ceiling = Math.max(ceiling, draft.ceiling(part.best().getLast().score(), draft.scorers(drafted.own()), whole));
+            }
+            float best = hits.isEmpty() ? 0 : hits.getFirst().score();
+            parts.set(scope, new Part(scope, part.total(), part.exact(), best, hits, part.aggregations()));
+        }
+        return ceiling;
     }
 
     @SuppressWarnings("ReferenceEquality") // Equal parts may be of different groups.

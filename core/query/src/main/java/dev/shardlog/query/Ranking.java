@@ -57,6 +57,11 @@ final class Ranking {
         return best;
     }
 
+    /** The score that a match must reach to be among the {@link #best}. */
+    static double cut(Search search, List<Ranked> best) {
+        return best.size() < search.page().top() ? Double.NEGATIVE_INFINITY : best.getLast().hit().score();
+    }
+
     /**
      * How many of the first hits one of several groups is unlikely to exceed. Documents are spread by hash, so its number
      * is binomial, and this is so many deviations above the mean.

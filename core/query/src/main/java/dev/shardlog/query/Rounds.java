@@ -1,5 +1,8 @@
 package dev.shardlog.query;
 
+import dev.shardlog.runtime.Failure;
+import java.util.OptionalDouble;
+import java.util.Arrays;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -36,8 +39,8 @@ final class Rounds {
     /** A group that has more of the hits than this many deviations above the mean must search twice. */
     private static final double DEVIATIONS_OF_HITS = 3;
 
-    /** A get costs about as much as seven sources in an answer, so a source is sent if it is needed one time in seven. */
-    private static final double DEVIATIONS_OF_SOURCES = 1;
+    /** The last hits of a draft serve only to show that no other comes near the cut. */
+    private static final int SPARE_HITS = 2;
 
     private final Search search;
     private final Search brief;
@@ -48,6 +51,7 @@ final class Rounds {
     private final List<GroupSearch> groups;
     private final Map<GroupSearch, FetchPhase> fetches = new LinkedHashMap<>();
     private @Nullable Statistics statistics;
+    private boolean drafted;
 
     /** @param groups each with its replicas in the order to ask them. All rounds keep to it, and so find caches warm */
     Rounds(
@@ -56,30 +60,38 @@ final class Rounds {
             List<Scatter.Group> groups,
             Search search,
             Scatter.Caller caller) {
-
         this.search = search;
-
-        // The groups of a collapse span partitions, so one partition may have a hit of each.
-        int top = search.page().collapse() != null
-                ? search.page().top()
-                : Math.min(
-                        search.page().top(), Ranking.share(search.page().top(), groups.size(), DEVIATIONS_OF_HITS) + 1);
-        // Details come from the view that found the hit, so its source comes with them.
-        boolean spares = !search.hasDetails()
-                && SourceFilter.ALL.equals(search.fetch().source())
-                && search.page().top() <= MOST_HITS_TO_SPARE_SOURCES;
-        this.late = !search.hasDetails()
-                && search.fetch().from() > 0
-                && search.page().top() > MOST_HITS_TO_SPARE_SOURCES
-                && search.fetch().source() != null;
-        this.brief = search.withTop(
-                top,
-                late ? Math.max(0, Ranking.share(search.fetch().from(), groups.size(), -DEVIATIONS_OF_HITS)) : 0,
-                spares ? Ranking.share(search.page().top(), groups.size(), DEVIATIONS_OF_SOURCES) : top);
+        this.late = isLate(search);
+        this.brief = briefOf(search, groups.size(), false);
         IndexerMessages.Asker asker = askerOf(caller, groups.size());
         this.groups = groups.stream()
                 .map(group -> new GroupSearch(state, selector, group, asker, caller))
                 .toList();
+    }
+
+    private static boolean isLate(Search search) {
+        return !search.hasDetails()
+                && search.fetch().from() > 0
+                && search.page().top() > MOST_HITS_TO_SPARE_SOURCES
+                && search.fetch().source() != null;
+    }
+
+    /** What each of some groups is asked first. */
+    static Search briefOf(Search search, int groups, boolean draft) {
+        int all = search.page().top();
+        int likely = Ranking.share(all, groups, DEVIATIONS_OF_HITS) + 1;
+        // The groups of a collapse span partitions, so one partition may have a hit of each.
+        int top = search.page().collapse() != null ? all : draft ? likely + SPARE_HITS : Math.min(all, likely);
+        // Details come from the view that found the hit, so its source comes with them.
+        boolean spares = !search.hasDetails()
+                && SourceFilter.ALL.equals(search.fetch().source())
+                && all <= MOST_HITS_TO_SPARE_SOURCES;
+        // One source that is lacking costs the whole search a round, so each sends as many as the luckiest is likely to need.
+        double deviationsOfLuckiest = Math.sqrt(2 * Math.log(groups));
+        return search.withTop(
+                top,
+                isLate(search) ? Math.max(0, Ranking.share(search.fetch().from(), groups, -DEVIATIONS_OF_HITS)) : 0,
+                spares ? Math.min(top, Ranking.share(all, groups, deviationsOfLuckiest)) : top);
     }
 
     static IndexerMessages.Asker askerOf(Scatter.Caller caller, int groups) {
@@ -101,6 +113,53 @@ final class Rounds {
                     statistics = Statistics.sum(counts);
                     return find(groups, search.aggregations());
                 });
+    }
+
+    /** Spares that round if it can, by having each group search by its own statistics as it reports them. */
+    CompletableFuture<Rounds> run(DraftHistory history) {
+        if (groups.size() == 1
+                || search.page().top() > MOST_HITS_TO_SPARE_SOURCES
+                || !search.needsStatistics()
+                || !search.onlyRanksByStatistics()
+                || !history.isWorthTrying()) {
+            return run();
+        }
+        Search draft = briefOf(search, groups.size(), true);
+        return Futures.all(groups.stream().map(group -> group.draft(draft)).toList())
+                .handle((counts, error) -> {
+                    if (error == null) {
+                        return settle(draft, Statistics.sum(counts), history);
+                    }
+                    // Its spare hits alone may have passed the limit.
+                    if (Failure.of(error).kind() != Failure.Kind.TOO_LARGE) {
+                        throw Failure.of(error);
+                    }
+                    return run();
+                })
+                .thenCompose(rest -> rest);
+    }
+
+    /** A group searches again if, by the statistics of the whole index, a match that it left out could be among the first. */
+    private CompletableFuture<Rounds> settle(Search draft, Statistics sums, DraftHistory history) {
+        statistics = sums;
+        double[] ceilings = new double[groups.size()];
+        Arrays.setAll(ceilings, place -> groups.get(place).rescore(draft.page(), sums));
+        double cut = Ranking.cut(search, Ranking.best(search, parts()));
+
+        List<GroupSearch> unsettled = new ArrayList<>(0);
+        double wasted = 0;
+        for (int place = 0; place < ceilings.length; place++) {
+            GroupSearch group = groups.get(place);
+            if (ceilings[place] > cut) {
+                unsettled.add(group);
+                wasted += group.parts().isEmpty() ? 0 : 1;
+            } else {
+                fetches.put(group, new FetchPhase(group, search, draft, OptionalDouble.of(ceilings[place]), sums));
+            }
+        }
+        history.note(wasted / groups.size());
+        drafted = true;
+        return find(unsettled, search.aggregations());
     }
 
     /** What has been found, group by group. */
@@ -125,7 +184,7 @@ final class Rounds {
         Search first = brief.withAggregations(aggregations);
         List<CompletableFuture<Done>> answers = new ArrayList<>(asked.size());
         for (GroupSearch group : asked) {
-            fetches.put(group, new FetchPhase(group, whole, first, statistics));
+            fetches.put(group, new FetchPhase(group, whole, first, OptionalDouble.empty(), statistics));
             answers.add(group.find(first, statistics));
         }
         return Futures.all(answers).thenCompose(found -> complete());
@@ -133,7 +192,7 @@ final class Rounds {
 
     /** Documents may change between rounds and let other hits in, so it judges again until nothing is lacking. */
     private CompletableFuture<Rounds> complete() {
-        if (!late && brief.fetch().to() == search.page().top()) {
+        if (!late && !drafted && brief.fetch().to() == search.page().top()) {
             return completedFuture(this);
         }
         List<Ranking.Ranked> best = Ranking.best(search, parts());

@@ -43,6 +43,7 @@ final class Scatter {
             AtomicBoolean timedOut) {}
 
     private static final int MOST_TOKENS = 1024;
+    private static final int MOST_HISTORIES = 1024;
     private static final int MOST_CACHED_GROUPS = 64;
 
     private final Access access;
@@ -53,6 +54,9 @@ final class Scatter {
 
     /** By the searched indexes that have floors of their own. */
     private final Map<List<String>, List<Group>> groups = new HashMap<>();
+
+    /** By the first index of a search. */
+    private final Map<String, DraftHistory> histories = new HashMap<>();
 
     private long groupsVersion;
 
@@ -91,7 +95,15 @@ final class Scatter {
                             : selector.byTurn(group.replicas(), preference.hashCode()),
                     group.targets()));
         }
-        return new Rounds(state, selector, chosen, search, caller).run();
+        return new Rounds(state, selector, chosen, search, caller).run(historyOf(search));
+    }
+
+    private DraftHistory historyOf(Search search) {
+        if (histories.size() > MOST_HISTORIES) {
+            histories.clear();
+        }
+        return histories.computeIfAbsent(
+                search.scopes().isEmpty() ? "" : search.scopes().getFirst().index(), unseen -> new DraftHistory());
     }
 
     /** Whether a search goes to the same replicas, with the same floors, in both states. */

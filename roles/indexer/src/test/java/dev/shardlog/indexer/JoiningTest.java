@@ -78,7 +78,7 @@ final class JoiningTest {
         Wires.Rule searches = hold(rig, IndexerMessages.SearchPartitions.class);
         CompletableFuture<JsonReply> reply = rig.client
                 .searching()
-                .search("shop", SearchParameters.NONE, "{\"query\":{\"match\":{\"title\":\"lamp\"}}}".getBytes(UTF_8));
+                .search("shop", SearchParameters.NONE, "{\"query\":{\"fuzzy\":{\"title\":\"lamp\"}}}".getBytes(UTF_8));
         rig.world.runUntil(Duration.ofSeconds(5), "both surveys", () -> surveys.hits() == 2);
         // The search's plan is confirmed meanwhile.
         rig.world.runFor(Duration.ofMillis(200));

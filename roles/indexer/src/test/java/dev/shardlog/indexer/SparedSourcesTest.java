@@ -16,7 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** Of the first 20 hits, four partitions send 7 sources each. Here the nine cheapest products are all in one. */
+/** Of the first 20 hits, four partitions send 9 sources each. Here the eleven cheapest products are all in one. */
 class SparedSourcesTest {
     private static final String CHEAPEST =
             "{\"size\":20,\"query\":{\"range\":{\"price\":{\"lt\":1000}}},\"sort\":[{\"price\":\"asc\"}]}";
@@ -25,7 +25,7 @@ class SparedSourcesTest {
     private final List<String> ids = IntStream.range(0, 20)
             .mapToObj(rank -> IntStream.iterate(0, n -> n + 1)
                     .mapToObj(n -> rank + "-" + n)
-                    .filter(id -> Write.shardOf("shop", id, 4) == (rank < 9 ? 0 : 1 + rank % 3))
+                    .filter(id -> Write.shardOf("shop", id, 4) == (rank < 11 ? 0 : 1 + rank % 3))
                     .findFirst()
                     .orElseThrow())
             .toList();
@@ -61,13 +61,13 @@ class SparedSourcesTest {
 
     @Test
     void aHitThatHasChangedIsNotShownWithASourceThatDoesNotMatch() {
-        JsonNode hits = searchWhileGetsWait(() -> rig.append(Write.set("shop", ids.get(8), "{\"price\":5000}")));
-        assertThat(hits.findValuesAsString("_id")).hasSize(19).doesNotContain(ids.get(8));
+        JsonNode hits = searchWhileGetsWait(() -> rig.append(Write.set("shop", ids.get(10), "{\"price\":5000}")));
+        assertThat(hits.findValuesAsString("_id")).hasSize(19).doesNotContain(ids.get(10));
     }
 
     @Test
     void aHitThatHasBeenDeletedIsNotShownWithoutASource() {
-        JsonNode hits = searchWhileGetsWait(() -> rig.append(Write.delete("shop", ids.get(7))));
-        assertThat(hits.findValuesAsString("_id")).hasSize(19).doesNotContain(ids.get(7));
+        JsonNode hits = searchWhileGetsWait(() -> rig.append(Write.delete("shop", ids.get(9))));
+        assertThat(hits.findValuesAsString("_id")).hasSize(19).doesNotContain(ids.get(9));
     }
 }

@@ -15,8 +15,10 @@ public final class FirstRound {
     public static Search of(Mapping mapping, String body, int partitions, SearchMemory.Reservation memory) {
         Search search = SearchRequest.parse(List.of(mapping), Json.read(body.getBytes(UTF_8)), 0, memory)
                 .search();
-        int top = search.page().top();
-        return search.withTop(
-                Math.min(top, Ranking.share(top, partitions, 3) + 1), 0, Ranking.share(top, partitions, 1));
+        return Rounds.briefOf(search, partitions, isDrafted(search));
+    }
+
+    public static boolean isDrafted(Search search) {
+        return search.needsStatistics() && search.onlyRanksByStatistics();
     }
 }

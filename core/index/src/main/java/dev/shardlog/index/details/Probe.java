@@ -54,10 +54,7 @@ final class Probe {
                 continue;
             }
             for (Map.Entry<Integer, Integer> hit : within.getValue().entrySet()) {
-                int base = hit.getKey() & -Long.SIZE;
-                window.reset(base, Math.min(base + Long.SIZE, within.getKey().maxDoc()))
-                        .add(hit.getKey());
-                matcher.retain(window);
+                matcher.retain(window.only(hit.getKey(), within.getKey().maxDoc()));
                 if (!window.isEmpty()) {
                     if (scored) {
                         matcher.score(window, one);

@@ -1,5 +1,6 @@
 package dev.shardlog.index.matching;
 
+import dev.shardlog.query.scores.Formula;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,10 +26,6 @@ public record DisMaxClause(List<Clause> any, float tieBreaker) implements Clause
             this.tieBreaker = tieBreaker;
         }
 
-        private float blend(float greatest, double sum) {
-            return (float) (greatest + (sum - greatest) * tieBreaker);
-        }
-
         @Override
         public void score(Window matches, float[] scores) throws IOException {
             Scores parts = matches.scores();
@@ -36,7 +33,7 @@ public record DisMaxClause(List<Clause> any, float tieBreaker) implements Clause
                 parts.add(matcher, false);
             }
             for (int i = 0, size = matches.size(); i < size; i++) {
-                scores[i] = blend(parts.greatest(i), parts.sum(i));
+                scores[i] = Formula.blend(parts.greatest(i), parts.sum(i), tieBreaker);
             }
         }
 
@@ -48,7 +45,7 @@ public record DisMaxClause(List<Clause> any, float tieBreaker) implements Clause
                 greatest = Math.max(greatest, matcher.bestScore());
                 sum += matcher.bestScore();
             }
-            return blend(greatest, sum);
+            return Formula.blend(greatest, sum, tieBreaker);
         }
 
         @Override

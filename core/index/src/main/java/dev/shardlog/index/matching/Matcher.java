@@ -29,6 +29,12 @@ public abstract class Matcher {
 
     public abstract void retain(Window window) throws IOException;
 
+    public final boolean matches(int doc, SearchedSegment segment) throws IOException {
+        Window one = new Window().only(doc, segment.maxDoc());
+        retain(one);
+        return !one.isEmpty();
+    }
+
     /** A matcher of bits alone that has all its matches, if there is one. */
     @Nullable
     Matcher approximation() {

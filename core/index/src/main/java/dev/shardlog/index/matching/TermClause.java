@@ -1,5 +1,6 @@
 package dev.shardlog.index.matching;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.Term;
@@ -14,6 +15,25 @@ import org.jspecify.annotations.Nullable;
 public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) implements Clause {
     /** Lucene's stand-in for the length of a field that keeps none. */
     private static final long NO_NORM = 1;
+
+    /** What a document's score for the term follows from. */
+    public record Use(int frequency, long norm) {}
+
+    /** Null if the document lacks the term. */
+    public @Nullable Use useIn(SearchedSegment segment, int doc) throws IOException {
+        if (segment.changed(term.field()).count() > 0 || !segment.hasNorms(term.field())) {
+            Matcher matcher = open(segment);
+            return matcher != null && matcher.matches(doc, segment) ? new Use(1, NO_NORM) : null;
+        }
+        Postings postings = segment.postings(term);
+        if (!postings.docs().contains(doc)) {
+            return null;
+        }
+        long[] norm = new long[1];
+        segment.norms(term.field()).read(new int[] {doc}, 1, found -> norm[0] = found.values[0]);
+        int place = Arrays.binarySearch(postings.repeated(), doc);
+        return new Use(place < 0 ? 1 : postings.frequencies()[place], norm[0]);
+    }
 
     @Override
     public @Nullable Matcher open(SearchedSegment segment) throws IOException {

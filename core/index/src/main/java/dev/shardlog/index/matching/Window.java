@@ -45,6 +45,13 @@ public final class Window {
         return this;
     }
 
+    /** Makes it hold just one document of a segment. */
+    public Window only(int doc, int maxDoc) {
+        int first = doc & -Long.SIZE;
+        reset(first, Math.min(first + Long.SIZE, maxDoc)).add(doc);
+        return this;
+    }
+
     /** An empty window on the same stretch. Whatever is given this window may take the same one, and its spares. */
     public Window spare() {
         if (spare == null) {

@@ -91,7 +91,7 @@ final class MatchTranslator {
         List<Clause> any = new ArrayList<>();
         for (int i = 0; i < terms.size(); i++) {
             Term term = terms.get(i);
-            float factor = scored
+            float factor = scored && terms.size() > 1
                     ? translator
                             .vocabulary()
                             .reweigh(

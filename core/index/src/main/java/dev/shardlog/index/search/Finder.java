@@ -1,5 +1,8 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.index.matching.Clause;
+import dev.shardlog.query.aggregations.Partial;
+import dev.shardlog.query.scores.Draft;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.index.aggregations.Aggregator;
 import dev.shardlog.index.aggregations.TermDictionaries;
@@ -67,29 +70,64 @@ public final class Finder {
                 ? new Scoring(TermCounter.of(counted, search, budget), null)
                 : new Scoring(statistics, new TermCounter(counted, budget));
         HitFinder hits = new HitFinder(segments, search, workers, budget, ahead);
-
-        int largestSegment = 0;
-        for (SearchedSegment segment : counted) {
-            largestSegment = Math.max(largestSegment, segment.maxDoc());
-        }
         List<IndexerMessages.Part> parts = new ArrayList<>();
         for (Search.Scope scope : search.scopes()) {
-            Translator translator = new Translator(scope.index(), scoring, budget, largestSegment);
-            HitFinder.Found found = hits.find(scope, translator);
-            parts.add(new IndexerMessages.Part(
-                    parts.size(),
-                    found.total(),
-                    found.exact(),
-                    found.bestScore(),
-                    found.best(),
-                    search.aggregations().isEmpty()
-                            ? List.of()
-                            : new Aggregator(
-                                            segments, workers, dictionaries, budget, scope, translator, found.matches())
-                                    .run(search.aggregations())));
+            Translator translator = new Translator(scope.index(), scoring, budget, largestOf(counted));
+            parts.add(aggregate(segments, search, parts.size(), translator, hits.find(scope, translator), budget));
             budget.endIndex();
         }
-        return new IndexerMessages.Parts(parts, budget.answerBytes(), budget.hasTimedOut());
+        return new IndexerMessages.Parts(parts, budget.answerBytes(), budget.hasTimedOut(), null);
+    }
+
+    /** Surveys, and then searches by these partitions' own statistics, if the gateway will be able to correct the scores. */
+    public IndexerMessages.Parts draft(List<View> partitions, Search search, Budget budget) throws IOException {
+        List<SearchedSegment> segments = segmentsOf(partitions, search);
+        List<SearchedSegment> counted = SearchedSegment.withChildren(segments);
+        Statistics own = TermCounter.of(counted, search, budget);
+        Scoring scoring = new Scoring(own, new TermCounter(counted, budget));
+        HitFinder hits = new HitFinder(segments, search, workers, budget, null);
+        List<IndexerMessages.Part> parts = new ArrayList<>();
+        List<Draft> drafts = new ArrayList<>();
+        for (Search.Scope scope : search.scopes()) {
+            Translator translator = new Translator(scope.index(), scoring, budget, largestOf(counted));
+            Clause query = translator.translate(scope.query(), true);
+            Drafter drafter = new Drafter(query);
+            // The gateway may have judged the search by an older mapping.
+            if (!drafter.isAble() || scoring.hasReweighed() || (parts.isEmpty() && !search.onlyRanksByStatistics())) {
+                return new IndexerMessages.Parts(
+                        List.of(), own.bytes(), false, new IndexerMessages.Drafts(own, List.of()));
+            }
+            HitFinder.Found found = hits.find(scope, () -> query, translator);
+            drafts.add(drafter.write(found.chosen(), own, budget));
+            parts.add(aggregate(segments, search, parts.size(), translator, found, budget));
+            budget.endIndex();
+        }
+        return new IndexerMessages.Parts(
+                parts, budget.answerBytes(), budget.hasTimedOut(), new IndexerMessages.Drafts(own, drafts));
+    }
+
+    private IndexerMessages.Part aggregate(
+            List<SearchedSegment> segments,
+            Search search,
+            int scope,
+            Translator translator,
+            HitFinder.Found found,
+            Budget budget)
+            throws IOException {
+        List<Partial> partials = search.aggregations().isEmpty()
+                ? List.of()
+                : new Aggregator(
+                                segments, workers, dictionaries, budget, search.scopes().get(scope), translator, found.matches())
+                        .run(search.aggregations());
+        return new IndexerMessages.Part(scope, found.total(), found.exact(), found.bestScore(), found.best(), partials);
+    }
+
+    private static int largestOf(List<SearchedSegment> segments) {
+        int largest = 0;
+        for (SearchedSegment segment : segments) {
+            largest = Math.max(largest, segment.maxDoc());
+        }
+        return largest;
     }
 
     public List<Words> lookUp(List<View> partitions, List<Lookup> lookups, Budget budget) throws IOException {

@@ -1,5 +1,6 @@
 package dev.shardlog.index.search;
 
+import org.apache.lucene.util.IOSupplier;
 import dev.shardlog.index.aggregations.Matches;
 import dev.shardlog.index.details.HitDetailer;
 import dev.shardlog.index.hits.HitFetcher;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class HitFinder {
 
     /** @param matches before the {@code post_filter}; none unless there are aggregations */
-    record Found(long total, boolean exact, float bestScore, List<SearchHit> best, Matches matches) {}
+    record Found(long total, boolean exact, float bestScore, List<TopHits.Candidate> chosen, List<SearchHit> best, Matches matches) {}
 
     private final List<SearchedSegment> segments;
     private final Search search;
@@ -43,27 +44,33 @@ final class HitFinder {
     }
 
     Found find(Search.Scope scope, Translator translator) throws IOException {
+        return find(scope, () -> translator.translate(scope.query(), search.page().scored()), translator);
+    }
+
+    /** @param query gives the scope's query as translated, which a scroll's page may not need */
+    Found find(Search.Scope scope, IOSupplier<Clause> query, Translator translator) throws IOException {
         if (ahead != null && search.page().resume() != null) {
             List<TopHits.Candidate> next = ahead.next(
                     translator.sorting(scope.sortFilters()),
                     segments,
                     search.page(),
                     budget,
-                    top -> sweep(scope, translator, search.withTop(top, 0, 0)).hits());
+                    top -> sweep(scope, query, translator, search.withTop(top, 0, 0)).hits());
             // A scroll repeats its first page's total and best score.
-            return new Found(0, false, 0, fetch(scope, translator, next), new Matches(budget::borrow));
+            return new Found(0, false, 0, next, fetch(scope, translator, next), new Matches(budget::borrow));
         }
-        Sweep all = sweep(scope, translator, search);
-        List<SearchHit> hits = fetch(scope, translator, all.hits());
+        Sweep all = sweep(scope, query, translator, search);
+        List<TopHits.Candidate> chosen = all.hits();
+        List<SearchHit> hits = fetch(scope, translator, chosen);
         // The best score need not be among the first hits of another order.
         float bestScore = search.page().trackScores() && !search.page().isBestFirst()
                 ? all.bestScore()
                 : hits.isEmpty() ? 0 : hits.getFirst().score();
-        return new Found(all.total(), all.isExact(), bestScore, hits, all.matches());
+        return new Found(all.total(), all.isExact(), bestScore, chosen, hits, all.matches());
     }
 
-    private Sweep sweep(Search.Scope scope, Translator translator, Search wanted) throws IOException {
-        Clause query = translator.translate(scope.query(), search.page().scored());
+    private Sweep sweep(Search.Scope scope, IOSupplier<Clause> translation, Translator translator, Search wanted) throws IOException {
+        Clause query = translation.get();
         Clause postFilter = scope.postFilter() == null ? null : translator.translate(scope.postFilter(), false);
         Sorting sorting = translator.sorting(scope.sortFilters());
         long documents = 0;

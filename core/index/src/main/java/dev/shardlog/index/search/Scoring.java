@@ -1,5 +1,6 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.query.scores.Bm25;
 import dev.shardlog.index.queries.Vocabulary;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.queries.Fuzziness;
@@ -25,6 +26,8 @@ final class Scoring implements Vocabulary {
     /** Counts what has come since the survey, which so decides scores, but never what matches. Null if it saw these very segments. */
     private final @Nullable TermCounter since;
 
+    private boolean reweighed;
+
     Scoring(Statistics statistics, @Nullable TermCounter since) {
         this.statistics = statistics;
         this.since = since;
@@ -32,6 +35,9 @@ final class Scoring implements Vocabulary {
 
     @Override
     public Similarity.SimScorer similarity(float boost, List<Term> terms) {
+        if (terms.size() == 1) {
+            return new TermSimilarity(Bm25.of(boost, sizeOf(terms.getFirst().field()), counted(terms.getFirst())));
+        }
         return BM25.scorer(
                 boost,
                 statisticsOf(terms.getFirst().field()),
@@ -95,12 +101,14 @@ final class Scoring implements Vocabulary {
     /** A BM25 score is proportional to the term's rarity. */
     @Override
     public float reweigh(Term term, long frequency) {
-        return (float) (rarity(term.field(), frequency) / rarity(term.field(), counted(term)));
+        reweighed = true;
+        Statistics.Size field = sizeOf(term.field());
+        return (float) (Bm25.rarity(field, frequency) / Bm25.rarity(field, counted(term)));
     }
 
-    private double rarity(String field, long frequency) {
-        long within = plausible(field, frequency);
-        return Math.log(1 + (documents(field) - within + 0.5) / (within + 0.5));
+    /** Whether any term's boost depends on the statistics. */
+    boolean hasReweighed() {
+        return reweighed;
     }
 
     private TermStatistics statisticsOf(Term term) {
@@ -125,7 +133,6 @@ final class Scoring implements Vocabulary {
 
     private Statistics.Size sizeOf(String field) {
         return (since == null || statistics.sizes().containsKey(field) ? statistics : since.found())
-                .sizes()
-                .getOrDefault(field, new Statistics.Size(0, 0));
+.size(field);
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.query.messages;
 
+import dev.shardlog.query.scores.Draft;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.writes.Document;
@@ -111,12 +112,13 @@ public final class IndexerMessages {
 
     /**
      * @param statistics null if the search needs none, or these partitions are all there are
+     * @param drafts asks for the {@link Drafts} too, in place of giving statistics
      * @param evenIfLagging false while the caller may still find a replica that is up to date
      */
     @Compact
     @WireName("indexer.search-partitions")
     public record SearchPartitions(
-            List<Target> targets, Search search, @Nullable Statistics statistics, Asker asker, boolean evenIfLagging)
+            List<Target> targets, Search search, @Nullable Statistics statistics, boolean drafts, Asker asker, boolean evenIfLagging)
             implements Request<Searched> {}
 
     /** @param lagMillis it reflects every write that was acknowledged this long before the search began */
@@ -136,11 +138,17 @@ public final class IndexerMessages {
      * @param bytes about what they take on the heap
      * @param timedOut whether the search's {@code timeout} has left some documents unseen
      */
-    public record Parts(List<Part> parts, long bytes, boolean timedOut) {
+    public record Parts(List<Part> parts, long bytes, boolean timedOut, @Nullable Drafts drafts) {
         public Parts(List<Part> parts, long bytes) {
-            this(parts, bytes, false);
+            this(parts, bytes, false, null);
         }
     }
+
+    /**
+     * @param own the statistics of these partitions alone
+     * @param byScope empty, as the parts then are, if the query can have none
+     */
+    public record Drafts(Statistics own, List<Draft> byScope) {}
 
     /**
      * What was found in one index.

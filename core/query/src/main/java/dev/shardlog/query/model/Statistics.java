@@ -71,6 +71,10 @@ public record Statistics(
                 .sum();
     }
 
+    public Size size(String field) {
+        return sizes.getOrDefault(field, new Size(0, 0));
+    }
+
     public boolean hasCounted(String field, String term) {
         return frequencies.getOrDefault(field, Map.of()).containsKey(term);
     }

@@ -76,14 +76,29 @@ public record Search(
 
     /** Whether anything needs the scores of its query. */
     public boolean isScored() {
-        return page.scored()
-                || TopHitsAggregation.anyIsScored(aggregations)
+        return page.scored() || scoresBeyondPage();
+    }
+
+    private boolean scoresBeyondPage() {
+        return TopHitsAggregation.anyIsScored(aggregations)
                 || (hasDetails() && scopes.getFirst().details().stream().anyMatch(HitDetails::explain));
     }
 
     public boolean needsStatistics() {
+        return needsStatistics(isScored());
+    }
+
+    /** Whether the statistics decide nothing but the scores of its hits, and those nothing but their order. */
+    public boolean onlyRanksByStatistics() {
+        return page.sort().isEmpty()
+                && page.collapse() == null
+                && !scoresBeyondPage()
+                && !needsStatistics(false);
+    }
+
+    private boolean needsStatistics(boolean scored) {
         return scopes.stream()
-                .anyMatch(scope -> scope.query().needsStatistics(isScored())
+                .anyMatch(scope -> scope.query().needsStatistics(scored)
                         || scope.unscored().anyMatch(query -> query.needsStatistics(false))
                         || scope.rescores().stream().anyMatch(query -> query.needsStatistics(true))
                         || scope.innerHits().stream()

@@ -144,7 +144,8 @@ public final class Searches {
                             if (plan != null && plan.timeoutMillis() != SearchPlan.NO_TIMEOUT) {
                                 budget.limitTime(around.loop()::nowNs, plan.timeoutMillis());
                             }
-                            return finder.search(views, updated(asked.search()), asked.statistics(), budget, ahead);
+                            Search search = updated(asked.search());
+                            return asked.drafts() ? finder.draft(views, search, budget) : finder.search(views, search, asked.statistics(), budget, ahead);
                         })
                 .thenApply(
                         found -> new IndexerMessages.Searched(found, workers.loadOf(asker.token()), lagMillis.get()));

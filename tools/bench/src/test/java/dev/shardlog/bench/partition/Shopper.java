@@ -1,5 +1,7 @@
 package dev.shardlog.bench.partition;
 
+import dev.shardlog.query.messages.IndexerMessages;
+import static java.util.Objects.requireNonNull;
 import dev.shardlog.bench.load.Catalog;
 import dev.shardlog.bench.partition.Costs.Used;
 import dev.shardlog.bench.scenario.SearchKind;
@@ -56,13 +58,22 @@ final class Shopper {
         this.random = new SplittableRandom(seed);
     }
 
-    /** Surveys for a new search, and runs an earlier one. */
+    /** Drafts a new search, which is taken to settle it. Or else surveys for it, and runs an earlier one. */
     void ask(String kind) throws IOException {
         try (SearchMemory.Reservation reserved = memory.reserve()) {
             Search search = FirstRound.of(copy.mapping, bodyOf(kind), partitions, reserved);
             Used start = Used.soFar();
             Statistics statistics = null;
-            if (search.needsStatistics()) {
+            if (FirstRound.isDrafted(search)) {
+                try (View view = copy.store.acquire()) {
+                    IndexerMessages.Parts found = finder.draft(List.of(view), search, new Budget(reserved, ANSWER_BYTES));
+                    if (!found.parts().isEmpty()) {
+                        count(kind, start.untilNow());
+                        return;
+                    }
+                    statistics = requireNonNull(found.drafts()).own();
+                }
+            } else if (search.needsStatistics()) {
                 try (View view = copy.store.acquire()) {
                     statistics = finder.survey(List.of(view), search, new Budget(reserved, ANSWER_BYTES));
                 }
@@ -79,12 +90,15 @@ final class Shopper {
         try (View view = copy.store.acquire()) {
             finder.search(List.of(view), next.search(), next.statistics(), budget);
         }
-        Used both = start.untilNow().plus(next.used());
-        costs.add("search", both, 1);
-        costs.add("search." + next.kind(), both, 1);
+        count(next.kind(), start.untilNow().plus(next.used()));
         if (next.statistics() != null) {
             costs.add("survey alone", next.used(), 1);
         }
+    }
+
+    private void count(String kind, Used used) {
+        costs.add("search", used, 1);
+        costs.add("search." + kind, used, 1);
     }
 
     private String bodyOf(String kind) {

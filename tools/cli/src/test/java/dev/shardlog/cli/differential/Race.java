@@ -1,5 +1,8 @@
 package dev.shardlog.cli.differential;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.node.config.ClusterOptions;
@@ -14,7 +17,7 @@ import java.util.stream.IntStream;
 
 /**
  * Starts shardlog or OpenSearch with two copies of every document and an fsync before each answer, and times it with
- * the same requests: {@code Race shardlog|opensearch DOCUMENTS PORT [variants]}.
+ * the same requests: {@code Race shardlog|opensearch DOCUMENTS PORT [variants|retail]}.
  */
 public final class Race {
     private Race() {}
@@ -33,7 +36,14 @@ public final class Race {
                     : "{\"number_of_shards\":%d,\"number_of_replicas\":1,\"translog.flush_threshold_size\":\"2gb\"}"
                             .formatted(Integer.getInteger("primaries", 8));
             RaceCourse course = new RaceCourse(nodes, documents, Race::serverCpu);
-            if (arguments.length > 3) {
+            if (arguments.length > 3 && arguments[3].equals("retail")) {
+                new RetailCourse(course, documents).run(settings, () -> {
+                    if (!ours) {
+                        course.send("POST", "/catalog/_flush", "");
+                    }
+                    printDisk(dir, ours);
+                });
+            } else if (arguments.length > 3) {
                 new VariantCourse(course, documents, ours).run(settings);
             } else {
                 course.run(settings);
@@ -80,6 +90,19 @@ public final class Race {
         return IntStream.range(0, servers.size())
                 .mapToObj(node -> servers.get(node).api)
                 .toList();
+    }
+
+    /** Of each node's data. */
+    private static void printDisk(Path dir, boolean ours) {
+        for (File node : requireNonNull(dir.toFile().listFiles(File::isDirectory))) {
+            System.out.println("disk " + node.getName() + " " + bytesIn(ours ? node : new File(node, "data")) / 1_000_000 + " MB");
+        }
+    }
+
+    /** A file that is deleted meanwhile counts as empty. */
+    private static long bytesIn(File file) {
+        File[] within = file.listFiles();
+        return within == null ? file.length() : Stream.of(within).mapToLong(Race::bytesIn).sum();
     }
 
     private static Duration serverCpu() {

@@ -49,7 +49,7 @@ final class RaceCourse {
 
     void run(String settings) {
         send("PUT", "/catalog", "{\"settings\":%s,\"mappings\":{\"properties\":%s}}".formatted(settings, PROPERTIES));
-        measure("bulk_load", this::load);
+        measure("bulk_load", () -> load(id -> document()));
         assertThat(send("GET", "/catalog/_count", "").get("count").intValue()).isEqualTo(documents);
         update(WARM_UP);
         measure("updates", () -> update(PHASE));
@@ -76,12 +76,12 @@ final class RaceCourse {
                 writes * 1e9 / serverCpu.get().minus(cpuBefore).toNanos());
     }
 
-    private long load() {
+    long load(IntFunction<String> document) {
         AtomicInteger next = new AtomicInteger();
         together(() -> {
             int from = next.getAndAdd(BULK);
             if (from < documents) {
-                bulk(from, Math.min(documents, from + BULK), id -> action("index", id, "") + document() + "\n");
+                bulk(from, Math.min(documents, from + BULK), id -> action("index", id, "") + document.apply(id) + "\n");
             }
             return from < documents;
         });
@@ -89,14 +89,19 @@ final class RaceCourse {
     }
 
     private long update(Duration period) {
+        return BULK * repeat(period, () -> updateMany(BULK));
+    }
+
+    /** Has every sender repeat a request, and returns how often they did. */
+    static long repeat(Duration period, Runnable request) {
         long endNs = System.nanoTime() + period.toNanos();
-        AtomicLong updates = new AtomicLong();
+        AtomicLong requests = new AtomicLong();
         together(() -> {
-            updateMany(BULK);
-            updates.addAndGet(BULK);
+            request.run();
+            requests.incrementAndGet();
             return System.nanoTime() - endNs < 0;
         });
-        return updates.get();
+        return requests.get();
     }
 
     private void updateMany(int count) {

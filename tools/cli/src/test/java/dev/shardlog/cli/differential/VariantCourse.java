@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -91,16 +90,7 @@ final class VariantCourse {
     /** It runs twice, and the first time only warms up. */
     private void change(String name, Runnable bulk) {
         for (String phase : List.of(name + "_cold", name)) {
-            course.measure(phase, () -> {
-                long endNs = System.nanoTime() + PHASE.toNanos();
-                AtomicLong writes = new AtomicLong();
-                RaceCourse.together(() -> {
-                    bulk.run();
-                    writes.addAndGet(BULK);
-                    return System.nanoTime() - endNs < 0;
-                });
-                return writes.get();
-            });
+            course.measure(phase, () -> BULK * RaceCourse.repeat(PHASE, bulk));
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.shardlog.node.warmup;
 
+import dev.shardlog.query.scores.Formula;
+import dev.shardlog.query.scores.Draft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -43,7 +45,7 @@ final class CannedReplica {
                 survey -> completedFuture(new IndexerMessages.Surveyed(STATISTICS, Load.IDLE)));
         network.serve(
                 IndexerMessages.SearchPartitions.class,
-                asked -> completedFuture(new IndexerMessages.Searched(find(asked.search()), Load.IDLE, 0)));
+                asked -> completedFuture(new IndexerMessages.Searched(find(asked.search(), asked.drafts()), Load.IDLE, 0)));
         network.serve(IndexerMessages.GetOutcomes.class, asked -> {
             int writes = asked.partitions().stream()
                     .mapToInt(places -> places.shards().length)
@@ -53,7 +55,12 @@ final class CannedReplica {
         });
     }
 
-    private static IndexerMessages.Parts find(Search search) {
+    private static IndexerMessages.Parts find(Search search, boolean drafts) {
+        Formula one = new Formula.OfTerm(0, 1, 1);
+        Draft draft = new Draft(
+                List.of(new Draft.Term("title", "kettle", 1, true)),
+                false,
+                Collections.nCopies(search.page().top(), new Formula.Sum(List.of(one, one))));
         SearchHit hit =
                 new SearchHit(1, Collections.nCopies(search.page().sort().size(), Key.of(1)), DOCUMENT);
         return new IndexerMessages.Parts(
@@ -68,6 +75,6 @@ final class CannedReplica {
                                         ? new Stats(1, 1, 1, 1)
                                         : Buckets.of(List.of()))
                                 .toList())),
-                search.page().top());
+                search.page().top(), false, drafts ? new IndexerMessages.Drafts(STATISTICS, List.of(draft)) : null);
     }
 }
