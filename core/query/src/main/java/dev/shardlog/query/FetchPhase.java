@@ -1,6 +1,5 @@
 package dev.shardlog.query;
 
-import java.util.OptionalDouble;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.messages.IndexerMessages.Part;
@@ -13,6 +12,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ final class FetchPhase {
      * @param brief what the group was asked first
      * @param ceiling if that was a draft, more than any match scores that it left out
      */
-    FetchPhase(GroupSearch group, Search search, Search brief, OptionalDouble ceiling, @Nullable Statistics statistics) {
+    FetchPhase(
+            GroupSearch group, Search search, Search brief, OptionalDouble ceiling, @Nullable Statistics statistics) {
         this.ceiling = ceiling;
         this.group = group;
         this.search = search;

@@ -1,19 +1,20 @@
 package dev.shardlog.query;
 
-import dev.shardlog.query.hits.SearchHit;
-import dev.shardlog.query.hits.Paging;
-import dev.shardlog.query.scores.Bm25;
-import dev.shardlog.query.scores.Draft;
 import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.hits.Paging;
+import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.IndexerMessages.Part;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.routing.ReplicaSelector;
+import dev.shardlog.query.scores.Bm25;
+import dev.shardlog.query.scores.Draft;
 import dev.shardlog.runtime.Done;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,11 +76,13 @@ final class GroupSearch {
 
     /** Searches and surveys at once. Its parts mean nothing until they have been {@linkplain #rescore rescored}. */
     CompletableFuture<Statistics> draft(Search wanted) {
-        return search(wanted, null, true).thenApply(done -> requireNonNull(drafts).own());
+        return search(wanted, null, true)
+                .thenApply(done -> requireNonNull(drafts).own());
     }
 
     private CompletableFuture<Done> search(Search wanted, @Nullable Statistics statistics, boolean drafting) {
-        return ask(again -> new IndexerMessages.SearchPartitions(group.targets(), wanted, statistics, drafting, asker, again))
+        return ask(again -> new IndexerMessages.SearchPartitions(
+                        group.targets(), wanted, statistics, drafting, asker, again))
                 .thenApply(answer -> {
                     memory.add(answer.found().bytes() - bytes);
                     lagMillis.accumulate(answer.lagMillis());
@@ -105,11 +108,13 @@ final class GroupSearch {
             List<Bm25> whole = draft.scorers(statistics);
             List<SearchHit> hits = new ArrayList<>(part.best().size());
             for (SearchHit hit : part.best()) {
-                hits.add(new SearchHit(draft.hits().get(hits.size()).score(whole), hit.sort(), hit.document(), hit.details()));
+                hits.add(new SearchHit(
+                        draft.hits().get(hits.size()).score(whole), hit.sort(), hit.document(), hit.details()));
             }
             hits.sort(page::compare);
             if (hits.size() == page.top()) {
-                ceiling = Math.max(ceiling, draft.ceiling(part.best().getLast().score(), draft.scorers(drafted.own()), whole));
+                ceiling = Math.max(
+                        ceiling, draft.ceiling(part.best().getLast().score(), draft.scorers(drafted.own()), whole));
             }
             float best = hits.isEmpty() ? 0 : hits.getFirst().score();
             parts.set(scope, new Part(scope, part.total(), part.exact(), best, hits, part.aggregations()));

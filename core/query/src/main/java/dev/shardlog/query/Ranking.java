@@ -59,7 +59,9 @@ final class Ranking {
 
     /** The score that a match must reach to be among the {@link #best}. */
     static double cut(Search search, List<Ranked> best) {
-        return best.size() < search.page().top() ? Double.NEGATIVE_INFINITY : best.getLast().hit().score();
+        return best.size() < search.page().top()
+                ? Double.NEGATIVE_INFINITY
+                : best.getLast().hit().score();
     }
 
     /**

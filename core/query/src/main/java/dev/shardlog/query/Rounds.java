@@ -1,8 +1,5 @@
 package dev.shardlog.query;
 
-import dev.shardlog.runtime.Failure;
-import java.util.OptionalDouble;
-import java.util.Arrays;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -15,11 +12,14 @@ import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.routing.ReplicaSelector;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,8 @@ final class Rounds {
         boolean spares = !search.hasDetails()
                 && SourceFilter.ALL.equals(search.fetch().source())
                 && all <= MOST_HITS_TO_SPARE_SOURCES;
-        // One source that is lacking costs the whole search a round, so each sends as many as the luckiest is likely to need.
+        // One source that is lacking costs the whole search a round, so each sends as many as the luckiest is likely to
+        // need.
         double deviationsOfLuckiest = Math.sqrt(2 * Math.log(groups));
         return search.withTop(
                 top,
@@ -126,17 +127,11 @@ final class Rounds {
         }
         Search draft = briefOf(search, groups.size(), true);
         return Futures.all(groups.stream().map(group -> group.draft(draft)).toList())
-                .handle((counts, error) -> {
-                    if (error == null) {
-                        return settle(draft, Statistics.sum(counts), history);
-                    }
-                    // Its spare hits alone may have passed the limit.
-                    if (Failure.of(error).kind() != Failure.Kind.TOO_LARGE) {
-                        throw Failure.of(error);
-                    }
-                    return run();
-                })
-                .thenCompose(rest -> rest);
+                .thenCompose(counts -> settle(draft, Statistics.sum(counts), history))
+                // A draft's spare hits alone may have passed the limit.
+                .exceptionallyCompose(error -> !drafted && Failure.of(error).kind() == Failure.Kind.TOO_LARGE
+                        ? run()
+                        : CompletableFuture.failedFuture(error));
     }
 
     /** A group searches again if, by the statistics of the whole index, a match that it left out could be among the first. */

@@ -219,7 +219,8 @@ class SearchMemoryTest {
             IndexerMessages.SearchPartitions request = new IndexerMessages.SearchPartitions(
                     List.of(new IndexerMessages.Target(partition.id(), new long[floors])),
                     search,
-                    null, false,
+                    null,
+                    false,
                     new IndexerMessages.Asker("", 0, SMALL),
                     true);
             assertThatThrownBy(() -> rig.world.await(gateway.network()

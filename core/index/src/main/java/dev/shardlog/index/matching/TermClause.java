@@ -1,7 +1,7 @@
 package dev.shardlog.index.matching;
 
-import java.util.Arrays;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.similarities.Similarity;

@@ -1,22 +1,22 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.index.matching.Clause;
-import dev.shardlog.query.aggregations.Partial;
-import dev.shardlog.query.scores.Draft;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.index.aggregations.Aggregator;
 import dev.shardlog.index.aggregations.TermDictionaries;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.matching.Budget;
+import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.SegmentCache;
 import dev.shardlog.index.matching.SegmentWorkers;
 import dev.shardlog.index.queries.Translator;
 import dev.shardlog.index.store.Schema;
+import dev.shardlog.query.aggregations.Partial;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.queries.MatchAll;
+import dev.shardlog.query.scores.Draft;
 import dev.shardlog.query.suggest.Lookup;
 import dev.shardlog.query.suggest.Words;
 import dev.shardlog.runtime.Failure;
@@ -117,7 +117,13 @@ public final class Finder {
         List<Partial> partials = search.aggregations().isEmpty()
                 ? List.of()
                 : new Aggregator(
-                                segments, workers, dictionaries, budget, search.scopes().get(scope), translator, found.matches())
+                                segments,
+                                workers,
+                                dictionaries,
+                                budget,
+                                search.scopes().get(scope),
+                                translator,
+                                found.matches())
                         .run(search.aggregations());
         return new IndexerMessages.Part(scope, found.total(), found.exact(), found.bestScore(), found.best(), partials);
     }

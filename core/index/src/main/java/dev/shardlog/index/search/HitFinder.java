@@ -1,6 +1,5 @@
 package dev.shardlog.index.search;
 
-import org.apache.lucene.util.IOSupplier;
 import dev.shardlog.index.aggregations.Matches;
 import dev.shardlog.index.details.HitDetailer;
 import dev.shardlog.index.hits.HitFetcher;
@@ -16,13 +15,20 @@ import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.plan.Search;
 import java.io.IOException;
 import java.util.List;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the first hits of one search, and reads their documents. */
 final class HitFinder {
 
     /** @param matches before the {@code post_filter}; none unless there are aggregations */
-    record Found(long total, boolean exact, float bestScore, List<TopHits.Candidate> chosen, List<SearchHit> best, Matches matches) {}
+    record Found(
+            long total,
+            boolean exact,
+            float bestScore,
+            List<TopHits.Candidate> chosen,
+            List<SearchHit> best,
+            Matches matches) {}
 
     private final List<SearchedSegment> segments;
     private final Search search;
@@ -44,7 +50,8 @@ final class HitFinder {
     }
 
     Found find(Search.Scope scope, Translator translator) throws IOException {
-        return find(scope, () -> translator.translate(scope.query(), search.page().scored()), translator);
+        return find(
+                scope, () -> translator.translate(scope.query(), search.page().scored()), translator);
     }
 
     /** @param query gives the scope's query as translated, which a scroll's page may not need */
@@ -55,7 +62,8 @@ final class HitFinder {
                     segments,
                     search.page(),
                     budget,
-                    top -> sweep(scope, query, translator, search.withTop(top, 0, 0)).hits());
+                    top -> sweep(scope, query, translator, search.withTop(top, 0, 0))
+                            .hits());
             // A scroll repeats its first page's total and best score.
             return new Found(0, false, 0, next, fetch(scope, translator, next), new Matches(budget::borrow));
         }
@@ -69,7 +77,8 @@ final class HitFinder {
         return new Found(all.total(), all.isExact(), bestScore, chosen, hits, all.matches());
     }
 
-    private Sweep sweep(Search.Scope scope, IOSupplier<Clause> translation, Translator translator, Search wanted) throws IOException {
+    private Sweep sweep(Search.Scope scope, IOSupplier<Clause> translation, Translator translator, Search wanted)
+            throws IOException {
         Clause query = translation.get();
         Clause postFilter = scope.postFilter() == null ? null : translator.translate(scope.postFilter(), false);
         Sorting sorting = translator.sorting(scope.sortFilters());

@@ -1,9 +1,9 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.query.scores.Bm25;
 import dev.shardlog.index.queries.Vocabulary;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.queries.Fuzziness;
+import dev.shardlog.query.scores.Bm25;
 import java.io.IOException;
 import java.util.List;
 import java.util.SortedSet;
@@ -132,7 +132,6 @@ final class Scoring implements Vocabulary {
     }
 
     private Statistics.Size sizeOf(String field) {
-        return (since == null || statistics.sizes().containsKey(field) ? statistics : since.found())
-.size(field);
+        return (since == null || statistics.sizes().containsKey(field) ? statistics : since.found()).size(field);
     }
 }

@@ -7,8 +7,9 @@ import org.apache.lucene.util.SmallFloat;
 
 /** Scores a term from the norms that segments keep in place of lengths. */
 final class TermSimilarity extends Similarity.SimScorer {
-    private static final int[] LENGTHS =
-            IntStream.range(0, 256).map(norm -> SmallFloat.byte4ToInt((byte) norm)).toArray();
+    private static final int[] LENGTHS = IntStream.range(0, 256)
+            .map(norm -> SmallFloat.byte4ToInt((byte) norm))
+            .toArray();
 
     final Bm25 bm25;
 

@@ -1,6 +1,5 @@
 package dev.shardlog.query.messages;
 
-import dev.shardlog.query.scores.Draft;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.writes.Document;
@@ -9,6 +8,7 @@ import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.scores.Draft;
 import dev.shardlog.query.suggest.Lookup;
 import dev.shardlog.query.suggest.Words;
 import dev.shardlog.runtime.Compact;
@@ -118,7 +118,12 @@ public final class IndexerMessages {
     @Compact
     @WireName("indexer.search-partitions")
     public record SearchPartitions(
-            List<Target> targets, Search search, @Nullable Statistics statistics, boolean drafts, Asker asker, boolean evenIfLagging)
+            List<Target> targets,
+            Search search,
+            @Nullable Statistics statistics,
+            boolean drafts,
+            Asker asker,
+            boolean evenIfLagging)
             implements Request<Searched> {}
 
     /** @param lagMillis it reflects every write that was acknowledged this long before the search began */
@@ -138,7 +143,11 @@ public final class IndexerMessages {
      * @param bytes about what they take on the heap
      * @param timedOut whether the search's {@code timeout} has left some documents unseen
      */
-    public record Parts(List<Part> parts, long bytes, boolean timedOut, @Nullable Drafts drafts) {
+    public record Parts(
+            List<Part> parts,
+            long bytes,
+            boolean timedOut,
+            @Nullable Drafts drafts) {
         public Parts(List<Part> parts, long bytes) {
             this(parts, bytes, false, null);
         }

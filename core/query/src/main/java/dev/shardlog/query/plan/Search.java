@@ -90,10 +90,7 @@ public record Search(
 
     /** Whether the statistics decide nothing but the scores of its hits, and those nothing but their order. */
     public boolean onlyRanksByStatistics() {
-        return page.sort().isEmpty()
-                && page.collapse() == null
-                && !scoresBeyondPage()
-                && !needsStatistics(false);
+        return page.sort().isEmpty() && page.collapse() == null && !scoresBeyondPage() && !needsStatistics(false);
     }
 
     private boolean needsStatistics(boolean scored) {

@@ -10,8 +10,8 @@ public record Bm25(float boost, float rarity, float meanLength) {
     /** @param having how many documents have the term */
     public static Bm25 of(float boost, Statistics.Size field, long having) {
         long documents = Math.max(1, field.documents());
-        return new Bm25(
-                boost, (float) rarity(field, having), (float) (Math.max(documents, field.words()) / (double) documents));
+        return new Bm25(boost, (float) rarity(field, having), (float)
+                (Math.max(documents, field.words()) / (double) documents));
     }
 
     /** A term may have been indexed since it was counted, so any count will do. */

@@ -145,7 +145,9 @@ public final class Searches {
                                 budget.limitTime(around.loop()::nowNs, plan.timeoutMillis());
                             }
                             Search search = updated(asked.search());
-                            return asked.drafts() ? finder.draft(views, search, budget) : finder.search(views, search, asked.statistics(), budget, ahead);
+                            return asked.drafts()
+                                    ? finder.draft(views, search, budget)
+                                    : finder.search(views, search, asked.statistics(), budget, ahead);
                         })
                 .thenApply(
                         found -> new IndexerMessages.Searched(found, workers.loadOf(asker.token()), lagMillis.get()));

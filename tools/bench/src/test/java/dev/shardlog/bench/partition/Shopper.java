@@ -1,7 +1,7 @@
 package dev.shardlog.bench.partition;
 
-import dev.shardlog.query.messages.IndexerMessages;
 import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.bench.load.Catalog;
 import dev.shardlog.bench.partition.Costs.Used;
 import dev.shardlog.bench.scenario.SearchKind;
@@ -9,6 +9,7 @@ import dev.shardlog.index.columns.View;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.search.Finder;
 import dev.shardlog.query.FirstRound;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
@@ -66,7 +67,8 @@ final class Shopper {
             Statistics statistics = null;
             if (FirstRound.isDrafted(search)) {
                 try (View view = copy.store.acquire()) {
-                    IndexerMessages.Parts found = finder.draft(List.of(view), search, new Budget(reserved, ANSWER_BYTES));
+                    IndexerMessages.Parts found =
+                            finder.draft(List.of(view), search, new Budget(reserved, ANSWER_BYTES));
                     if (!found.parts().isEmpty()) {
                         count(kind, start.untilNow());
                         return;

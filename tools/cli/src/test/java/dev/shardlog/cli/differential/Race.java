@@ -1,12 +1,11 @@
 package dev.shardlog.cli.differential;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.LocalCluster;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Starts shardlog or OpenSearch with two copies of every document and an fsync before each answer, and times it with
@@ -95,14 +95,17 @@ public final class Race {
     /** Of each node's data. */
     private static void printDisk(Path dir, boolean ours) {
         for (File node : requireNonNull(dir.toFile().listFiles(File::isDirectory))) {
-            System.out.println("disk " + node.getName() + " " + bytesIn(ours ? node : new File(node, "data")) / 1_000_000 + " MB");
+            System.out.println(
+                    "disk " + node.getName() + " " + bytesIn(ours ? node : new File(node, "data")) / 1_000_000 + " MB");
         }
     }
 
     /** A file that is deleted meanwhile counts as empty. */
     private static long bytesIn(File file) {
         File[] within = file.listFiles();
-        return within == null ? file.length() : Stream.of(within).mapToLong(Race::bytesIn).sum();
+        return within == null
+                ? file.length()
+                : Stream.of(within).mapToLong(Race::bytesIn).sum();
     }
 
     private static Duration serverCpu() {

@@ -1,7 +1,7 @@
 package dev.shardlog.cli.differential;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.bench.load.Catalog;
@@ -38,8 +38,11 @@ final class RetailCourse {
 
     void run(String settings, Runnable reportDisk) {
         course.send("PUT", "/catalog", "{\"settings\":%s,\"mappings\":%s}".formatted(settings, catalog.mappings()));
-        course.measure("bulk_load", () -> course.load(id -> new String(
-                catalog.document(id, requireNonNull(scenario.sizes().get("upsert")), new SplittableRandom(id)), UTF_8)));
+        course.measure(
+                "bulk_load",
+                () -> course.load(id -> new String(
+                        catalog.document(id, requireNonNull(scenario.sizes().get("upsert")), new SplittableRandom(id)),
+                        UTF_8)));
         printTotals();
         // Before any update, so that no server has replaced documents to pass over.
         Runnable search = () -> search(ThreadLocalRandom.current());
@@ -73,7 +76,8 @@ final class RetailCourse {
     private void changePrices() {
         RandomGenerator random = ThreadLocalRandom.current();
         course.bulk(0, BULK, any -> {
-            int id = (int) (documents * Math.pow(random.nextDouble(), 1 / (1 - scenario.keys().zipf())));
+            int id = (int) (documents
+                    * Math.pow(random.nextDouble(), 1 / (1 - scenario.keys().zipf())));
             return RaceCourse.action("update", id, ",\"retry_on_conflict\":100") + "{\"doc\":"
                     + new String(catalog.priceChange(id, CHANGE_BYTES, random), UTF_8) + "}\n";
         });

@@ -1,7 +1,5 @@
 package dev.shardlog.node.warmup;
 
-import dev.shardlog.query.scores.Formula;
-import dev.shardlog.query.scores.Draft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,6 +15,8 @@ import dev.shardlog.query.messages.Load;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.scores.Draft;
+import dev.shardlog.query.scores.Formula;
 import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Network;
@@ -45,7 +45,8 @@ final class CannedReplica {
                 survey -> completedFuture(new IndexerMessages.Surveyed(STATISTICS, Load.IDLE)));
         network.serve(
                 IndexerMessages.SearchPartitions.class,
-                asked -> completedFuture(new IndexerMessages.Searched(find(asked.search(), asked.drafts()), Load.IDLE, 0)));
+                asked -> completedFuture(
+                        new IndexerMessages.Searched(find(asked.search(), asked.drafts()), Load.IDLE, 0)));
         network.serve(IndexerMessages.GetOutcomes.class, asked -> {
             int writes = asked.partitions().stream()
                     .mapToInt(places -> places.shards().length)
@@ -75,6 +76,8 @@ final class CannedReplica {
                                         ? new Stats(1, 1, 1, 1)
                                         : Buckets.of(List.of()))
                                 .toList())),
-                search.page().top(), false, drafts ? new IndexerMessages.Drafts(STATISTICS, List.of(draft)) : null);
+                search.page().top(),
+                false,
+                drafts ? new IndexerMessages.Drafts(STATISTICS, List.of(draft)) : null);
     }
 }
