@@ -74,6 +74,7 @@ public final class Writer {
     private final List<ShardLog> staged = new ArrayList<>();
     private HeapPool.Share inPool = HeapPool.unlimited().share(0);
     private long releasedWrites;
+    private volatile boolean written;
 
     public Writer(
             Loop loop,
@@ -204,6 +205,11 @@ public final class Writer {
         return this;
     }
 
+    /** Whether it had released a write by its last tick. Any thread may call. */
+    public boolean hasBeenWrittenTo() {
+        return written;
+    }
+
     private void tick() {
         intake.expire();
         tables.recount(metadata.state());
@@ -226,6 +232,7 @@ public final class Writer {
         }
         figures.put("shards", (long) shards.all().size());
         figures.put("released_writes", releasedWrites);
+        written = releasedWrites > 0;
         long unreleasedBytes = intake.heldBytes();
         inPool.hold(tuning.cacheBytes() + tables.usedBytes() + unreleasedBytes);
         figures.put("unreleased_bytes", unreleasedBytes);

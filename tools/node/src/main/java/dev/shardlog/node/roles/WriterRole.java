@@ -16,7 +16,7 @@ final class WriterRole {
         HeapPool heap = new HeapPool(HeapPool.capacityIn(Runtime.getRuntime().maxMemory()));
         WarmUp warmUp = new WarmUp(Role.WRITER);
         GatewayPart.start(node, warmUp, heap);
-        host.build(() -> new Writer(
+        Writer writer = host.build(() -> new Writer(
                         host.loop(),
                         host.network(),
                         host.metadata(),
@@ -24,7 +24,7 @@ final class WriterRole {
                         new Backends(host),
                         WriterTuning.DEFAULT)
                 .countedIn(heap));
-        // With stand-ins for the indexers, all its rounds take a few seconds of one core.
-        warmUp.finish(() -> false);
+        // The code of real writes would wait for the compiler behind that of the made-up searches.
+        warmUp.finish(writer::hasBeenWrittenTo);
     }
 }
