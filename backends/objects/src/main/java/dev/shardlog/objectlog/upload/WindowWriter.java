@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  * sealers and compaction need a hundredth of the requests, and the catalog of the entries.
  *
  * <p>It works from memory, and nothing waits for it. What it has no room for, or fails to store, stays in shared objects.
+ * Its objects share links and disks with those that writers wait for, so they leave one by one, and services take turns.
  */
 final class WindowWriter {
     /** Hears that so many runs of a segment have given way to so many in one object of a window. */
@@ -41,6 +42,9 @@ final class WindowWriter {
 
     private static final Logger LOG = LoggerFactory.getLogger(WindowWriter.class);
     private static final int PARALLEL_OBJECTS = 4;
+
+    /** A window is stored this many times as fast as it was filled, so its memory is free before the next one needs it. */
+    private static final int SPEED_UP = 2;
 
     private final ServiceContext context;
     private final Loop loop;
@@ -56,6 +60,8 @@ final class WindowWriter {
     private List<RecentRuns.Run> filling = new ArrayList<>();
     private long fillingBytes;
     private long openedAtNs;
+    private long addedAtNs;
+    private long agesFromNs;
     private long nextNumber;
     private int storing;
 
@@ -68,6 +74,7 @@ final class WindowWriter {
         this.worker = context.copier();
         this.puts = new VerifiedPuts(loop, context.queue(2 * PARALLEL_OBJECTS), worker);
         this.listener = listener;
+        this.addedAtNs = loop.nowNs() - period().toNanos();
     }
 
     long nextNumber() {
@@ -82,23 +89,45 @@ final class WindowWriter {
     }
 
     private void add(RecentRuns.Run run) {
-        openedAtNs = filling.isEmpty() ? loop.nowNs() : openedAtNs;
+        if (filling.isEmpty()) {
+            // A switch reaches all services at once. Incarnations are random, so their first windows differ in length.
+            long headStartNs = loop.hasElapsed(addedAtNs, period())
+                    ? Math.floorMod(catalog.incarnation(), period().toNanos() / 2)
+                    : 0;
+            openedAtNs = loop.nowNs();
+            agesFromNs = openedAtNs - headStartNs;
+        }
+        addedAtNs = loop.nowNs();
         filling.add(run);
         fillingBytes += run.heapBytes();
         if (fillingBytes >= tuning.windowBytes()) {
-            close();
+            closeAtLeisure();
         }
     }
 
     /** A window that would fill no object stays open longer, since each costs a reader a request. */
     void closeIfDue() {
-        Duration longest = tuning.packAfter().dividedBy(fillingBytes < tuning.windowObjectBytes() ? 2 : 10);
-        if (loop.hasElapsed(openedAtNs, longest)) {
-            close();
+        Duration longest =
+                fillingBytes < tuning.windowObjectBytes() ? tuning.packAfter().dividedBy(2) : period();
+        if (loop.hasElapsed(agesFromNs, longest)) {
+            closeAtLeisure();
         }
     }
 
+    /** Stores the open window as fast as it can. */
     void close() {
+        close(Duration.ZERO);
+    }
+
+    private Duration period() {
+        return tuning.packAfter().dividedBy(10);
+    }
+
+    private void closeAtLeisure() {
+        close(Duration.ofNanos(Math.min(loop.nowNs() - openedAtNs, period().toNanos()) / SPEED_UP));
+    }
+
+    private void close(Duration spread) {
         if (filling.isEmpty()) {
             return;
         }
@@ -108,8 +137,13 @@ final class WindowWriter {
         loop.when(
                 worker.run(() -> WindowDraft.split(window, tuning.windowObjectBytes())),
                 drafts -> {
-                    queued.addAll(drafts);
-                    storeQueued();
+                    for (int place = 0; place < drafts.size(); place++) {
+                        WindowDraft draft = drafts.get(place);
+                        loop.schedule(spread.multipliedBy(place).dividedBy(drafts.size()), () -> {
+                            queued.add(draft);
+                            storeQueued();
+                        });
+                    }
                 },
                 loop::fail);
     }
