@@ -29,7 +29,7 @@ public final class BucketLabel {
     /** Precedes the recorded id while the cluster moves to another bucket. No bucket has such a label. */
     public static final String MOVING = "moving-";
 
-    private static final String PREFIX = "_label/";
+    public static final String PREFIX = "_label/";
     private static final byte[] CONTENTS = {'S', 'L', 'L', 'B', 0, 0, 0, 1};
 
     private final Bucket bucket;

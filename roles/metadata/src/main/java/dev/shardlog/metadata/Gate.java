@@ -12,6 +12,7 @@ import dev.shardlog.cluster.feed.Transfers;
 import dev.shardlog.cluster.feed.Transfers.Piece;
 import dev.shardlog.metadata.Witnesses.Need;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -189,6 +190,23 @@ final class Gate {
 
     void hear(Testimony testimony) {
         witnesses.hear(testimony, obstacle() == null);
+    }
+
+    /** Passes with a new cluster's log, which the others then copy, unless anyone has told of an earlier one. */
+    void create(Image created) {
+        for (Address member : members) {
+            Standing standing = standings.get(member);
+            if (standing == null) {
+                throw Failure.retryable(self + " has no answer from " + member + objections.getOrDefault(member, ""));
+            }
+            if (standing.term() > 0 || passed.isDone()) {
+                throw Failure.conflict("the cluster exists already");
+            }
+        }
+        if (witnesses.told().stream().anyMatch(seen -> seen.version() > 0)) {
+            throw Failure.conflict("the cluster has existed before, as some of its nodes remember");
+        }
+        pass(created);
     }
 
     void declareLost(Address member) {

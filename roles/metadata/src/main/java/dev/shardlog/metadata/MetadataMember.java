@@ -307,6 +307,16 @@ public final class MetadataMember {
         });
         network.serve(
                 AskWaitingFor.class, request -> completedFuture(condition().waitingFor()));
+        network.serve(CreateCluster.class, request -> {
+            if (gate == null) {
+                throw Failure.conflict("the cluster exists already");
+            }
+            if (!self.equals(CreateCluster.founder(members))) {
+                throw Failure.invalid(self + " lists other members: " + members);
+            }
+            gate.create(Image.created(request.first()));
+            return Done.now();
+        });
         network.serve(AskList.class, request -> completedFuture(new MemberList(members)));
         network.serve(AskSound.class, request -> completedFuture(isSound()));
         network.serve(ProbeMember.class, request -> probe(request.member()));

@@ -98,6 +98,43 @@ final class GateTest {
                 .hasMessageContaining("every disk is empty");
     }
 
+    private static void create(Rig rig, int member) {
+        rig.world.await(rig.world
+                .start("operator-" + rig.world.nowNs())
+                .network()
+                .call(rig.addresses.get(member), new CreateCluster(Rig.CREATE), Duration.ofSeconds(1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void anOperatorMakesAClusterOfEmptyMembersOnce(int size) {
+        Rig rig = new Rig(3, size);
+        rig.all().forEach(member -> rig.start(member, rig.emptyDisk()));
+        assertWaits(rig, 0, "every disk is empty");
+
+        create(rig, 0);
+        rig.settle();
+        rig.write(rig.client(), 0, 5);
+
+        assertThatThrownBy(() -> create(rig, 0)).hasMessageContaining("exists already");
+        assertThat(rig.written()).isEqualTo(5);
+    }
+
+    @Test
+    void noClusterIsMadeBesideADiskThatIsUsedOrUnheard() {
+        Rig rig = Rig.running(4, 3);
+        rig.nodes[2].kill();
+        rig.start(0, rig.emptyDisk());
+        rig.start(1, rig.emptyDisk());
+        assertWaits(rig, 0, "an answer from");
+        assertThatThrownBy(() -> create(rig, 0)).hasMessageContaining("no answer from m2");
+
+        rig.restart(2);
+        assertWaits(rig, 0, "empty or damaged");
+        assertThatThrownBy(() -> create(rig, 0)).hasMessageContaining("exists already");
+        assertThatThrownBy(() -> create(rig, 1)).hasMessageContaining("lists other members");
+    }
+
     @Test
     void twoEmptyDisksNeedAnOperator() {
         Rig rig = Rig.running(4, 3);

@@ -50,6 +50,7 @@ final class AntiEntropy {
     private final long run;
     private String waitingFor = "catching up with the other object stores";
     private long nextFloor;
+    private boolean declaredNew;
 
     /** The node that passes have last left out, since the last complete one. */
     private int lastLeftOut = NOBODY;
@@ -71,6 +72,11 @@ final class AntiEntropy {
     /** Empty if this node has caught up, and its last pass left nothing to copy. */
     String waitingFor() {
         return waitingFor;
+    }
+
+    /** Lets this node catch up once although most disks are empty. */
+    void declareNew() {
+        declaredNew = local.isBlank();
     }
 
     List<String> problems() {
@@ -105,6 +111,7 @@ final class AntiEntropy {
                 pass.compareAfter("").thenCompose(done -> pass.finish()),
                 done -> {
                     replica.setCaughtUp();
+                    declaredNew = false;
                     if (pass.without == NOBODY) {
                         compared.run();
                         lastLeftOut = NOBODY;
@@ -207,7 +214,7 @@ final class AntiEntropy {
         }
 
         private void checkCanProceed(List<Standing> standings) {
-            if (standings.stream().filter(Standing::blank).count() >= peers.quorum()) {
+            if (!declaredNew && standings.stream().filter(Standing::blank).count() >= peers.quorum()) {
                 throw Failure.retryable("too many object stores have an empty disk, so the bucket was never created or"
                         + " has lost objects; restore a disk");
             }

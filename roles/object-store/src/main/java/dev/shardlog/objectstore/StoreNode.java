@@ -1,11 +1,16 @@
 package dev.shardlog.objectstore;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** One node of the replicated store, without its HTTP side. */
 final class StoreNode {
@@ -21,7 +26,15 @@ final class StoreNode {
         StoreReplica replica = new StoreReplica(loop, peers, local, tuning.mostTombstones());
         quorums = new Quorums(loop, peers, key -> local.get(key) != null);
         antiEntropy = new AntiEntropy(loop, peers, local, replica, tuning);
+        network.serve(CreateStore.class, request -> create());
         new ObjectScrubber(loop, local, replica, tuning.scrubBytesPerSecond()).start();
+    }
+
+    CompletableFuture<Done> create() {
+        antiEntropy.declareNew();
+        return local.isBlank()
+                ? failedFuture(Failure.retryable("the object store is not ready: " + waitingFor()))
+                : Done.now();
     }
 
     Quorums quorums() {

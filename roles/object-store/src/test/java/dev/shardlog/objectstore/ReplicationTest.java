@@ -272,6 +272,28 @@ class ReplicationTest {
     }
 
     @Test
+    void emptyDisksBecomeABucketOnAnOperatorsWordWhichDoesNotOutliveThem() {
+        for (int node = 0; node < 3; node++) {
+            store.restart(node, store.emptyDisk());
+        }
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(store.nodes).allMatch(node -> node.waitingFor().contains("empty disk"));
+
+        for (StoreNode node : store.nodes) {
+            var _ = node.create();
+            world.runFor(Duration.ofSeconds(2));
+            assertThat(node.create()).isCompleted();
+        }
+        store.settle();
+        world.await(store.put(0, "a", 10));
+
+        store.restart(0, store.emptyDisk());
+        store.restart(1, store.emptyDisk());
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(store.nodes[0].waitingFor()).contains("empty disk");
+    }
+
+    @Test
     void aDamagedCopyIsNeverServedAndTheScrubReplacesIt() {
         world.await(store.put(0, "a", 100_000));
         store.settle();

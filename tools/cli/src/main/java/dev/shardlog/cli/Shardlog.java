@@ -4,6 +4,7 @@ import dev.shardlog.cli.load.ExportCommand;
 import dev.shardlog.cli.load.LoadCommand;
 import dev.shardlog.cli.nodes.AddCommand;
 import dev.shardlog.cli.nodes.CertsCommand;
+import dev.shardlog.cli.nodes.CreateCommand;
 import dev.shardlog.cli.nodes.DownCommand;
 import dev.shardlog.cli.nodes.InitCommand;
 import dev.shardlog.cli.nodes.MoveBucketCommand;
@@ -67,6 +68,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             BenchCommand.class,
             BenchMergeCommand.class,
             InitCommand.class,
+            CreateCommand.class,
             CertsCommand.class,
             TokenCommand.class,
             RunCommand.class,

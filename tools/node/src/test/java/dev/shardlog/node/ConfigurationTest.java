@@ -178,5 +178,9 @@ class ConfigurationTest {
                         .map(node -> node.zone() + " " + node.address()))
                 .containsExactly("east a.example:7004", "b.example b.example:7001", "c.example c.example:7003");
         assertThat(nodes.getFirst().apiUrl()).isEqualTo("https://a.example:7000");
+        assertThat(nodes)
+                .filteredOn(node -> node.host().equals("c.example"))
+                .extracting(node -> node.name() + " " + node.heapPercent())
+                .containsExactlyInAnyOrder("metadata-3 5", "broker-3 11", "indexer-1 33");
     }
 }

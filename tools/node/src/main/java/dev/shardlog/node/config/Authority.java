@@ -142,7 +142,7 @@ public final class Authority {
         if (IPAddress.isValid(host)) {
             return new GeneralName(GeneralName.iPAddress, host);
         }
-        if (!host.matches("[A-Za-z0-9][A-Za-z0-9.-]{0,252}")) {
+        if (!host.matches("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]{0,252}")) {
             throw Failure.invalid("'" + host + "' is neither a host's name nor an IP address");
         }
         return new GeneralName(GeneralName.dNSName, host);

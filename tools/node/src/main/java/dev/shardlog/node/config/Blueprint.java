@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,25 +94,13 @@ public final class Blueprint {
 
     /** Writes a folder for each node. It never touches one that exists. */
     public void create(Path dir) throws IOException {
-        NavigableMap<String, Role> expected = new TreeMap<>();
-        NavigableMap<String, String> indexerZones = new TreeMap<>();
-        NavigableMap<String, String> indexerHosts = new TreeMap<>();
         for (NodeConfig node : nodes) {
             if (Files.exists(dir.resolve(node.name()))) {
                 throw Failure.conflict(dir.resolve(node.name()) + " exists already; a new cluster needs new folders");
             }
-            expected.put(node.name(), node.role());
-            if (node.role() == Role.INDEXER) {
-                indexerZones.put(node.name(), node.zone());
-                indexerHosts.put(node.name(), node.host());
-            }
         }
-        Command.Create first = new Command.Create(
-                options.settings(id, expected),
-                List.of(new BackendSpec(BROKERS, Role.BROKER), new BackendSpec(OBJECTS, Role.OBJECT_LOG)),
-                options.backend(),
-                indexerZones,
-                indexerHosts);
+        Command.Create first =
+                firstCommand(id, options, seats.stream().collect(Collectors.toMap(Seat::name, Seat::site)));
         Authority authority = options.tls() ? Authority.create(dir) : null;
         for (NodeConfig node : nodes) {
             Path home = dir.resolve(node.name());
@@ -120,6 +109,26 @@ public final class Blueprint {
             }
             write(dir, node, secrets, authority);
         }
+    }
+
+    /** @param sites by the nodes' names */
+    static Command.Create firstCommand(String id, ClusterOptions options, Map<String, Site> sites) {
+        NavigableMap<String, Role> expected = new TreeMap<>();
+        NavigableMap<String, String> indexerZones = new TreeMap<>();
+        NavigableMap<String, String> indexerHosts = new TreeMap<>();
+        sites.forEach((name, site) -> {
+            expected.put(name, site.role());
+            if (site.role() == Role.INDEXER) {
+                indexerZones.put(name, site.zone());
+                indexerHosts.put(name, site.host());
+            }
+        });
+        return new Command.Create(
+                options.settings(id, expected),
+                List.of(new BackendSpec(BROKERS, Role.BROKER), new BackendSpec(OBJECTS, Role.OBJECT_LOG)),
+                options.backend(),
+                indexerZones,
+                indexerHosts);
     }
 
     /** Writes all of a node's folder but its data. */
@@ -193,7 +202,17 @@ public final class Blueprint {
                 store ? addresses(role) : null,
                 store ? options.objectLatency() : null,
                 options.timingScale() == 1 ? null : options.timingScale(),
+                HeapShares.percent(role, rolesOn(seat.site().host())),
                 options.allowFaults());
+    }
+
+    private List<Role> rolesOn(String host) {
+        boolean local = NodeConfig.isLoopback(host);
+        return seats.stream()
+                .map(Seat::site)
+                .filter(site -> site.host().equals(host) || (local && NodeConfig.isLoopback(site.host())))
+                .map(Site::role)
+                .toList();
     }
 
     private NavigableMap<String, Address> addresses(Role role) {

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.node.config.Blueprint.Site;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,13 +44,18 @@ public record Description(
             String zone = requireNonNullElse(machine.zone(), machine.host());
             machine.roles().forEach(role -> sites.add(new Site(role, machine.host(), zone)));
         }
+        return new Blueprint(optionsFor(options, sites, "hosts"), sites, bucket);
+    }
+
+    /** @param source the key that lists the sites */
+    static ClusterOptions optionsFor(@Nullable Map<String, String> options, Collection<Site> sites, String source) {
         Map<String, Object> changes = new HashMap<>(requireNonNullElse(options, Map.of()));
         changes.putIfAbsent("tls", true);
-        check(!changes.containsKey("zones"), "options.zones", "is taken from 'hosts', and cannot be set");
+        check(!changes.containsKey("zones"), "options.zones", "is taken from '" + source + "', and cannot be set");
         COUNT_KEYS.forEach((role, key) -> {
-            check(!changes.containsKey(key), "options." + key, "is counted from 'hosts', and cannot be set");
+            check(!changes.containsKey(key), "options." + key, "is counted from '" + source + "', and cannot be set");
             changes.put(key, sites.stream().filter(site -> site.role() == role).count());
         });
-        return new Blueprint(ClusterOptions.DEFAULT.with(changes), sites, bucket);
+        return ClusterOptions.DEFAULT.with(changes);
     }
 }

@@ -48,7 +48,8 @@ public record Newcomer(
 
     /** Its configuration, with everything that it does not say taken from another node's. */
     public NodeConfig configLike(Path model) {
-        ObjectNode tree = YamlFiles.YAML.valueToTree(NodeConfig.read(model));
+        NodeConfig like = NodeConfig.read(model);
+        ObjectNode tree = YamlFiles.YAML.valueToTree(like);
         tree.remove(List.of("bind", "http_port", "backend", "object_stores", "object_latency"));
         tree.put("name", name)
                 .put("role", role.label())
@@ -56,6 +57,7 @@ public record Newcomer(
                 .put("host", host)
                 .put("port", port);
         tree.put("data", Blueprint.DATA_FOLDER).put("secrets", Blueprint.SECRETS_FILE);
+        tree.put("heap_percent", HeapShares.percentLike(role, like));
         if (httpPort != null || NodeConfig.servesHttp(role)) {
             tree.put("http_port", requireNonNullElse(httpPort, port + 1));
         }

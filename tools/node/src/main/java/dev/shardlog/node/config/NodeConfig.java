@@ -90,6 +90,9 @@ public record NodeConfig(
         @Nullable
         Double timingScale,
 
+        @JsonPropertyDescription("The part of the machine's or container's memory that 'run' allows as heap.") @Nullable
+        Integer heapPercent,
+
         @JsonPropertyDescription("Lets holders of the nodes' secret inject faults. For test clusters only.")
         boolean allowFaults) {
     public static final String FILE_NAME = "node.yaml";
@@ -140,6 +143,7 @@ public record NodeConfig(
                 "must list this store, " + name);
         Impose.named(requireNonNullElse(objectLatency, "local"));
         checkTimingScale(requireNonNullElse(timingScale, 1.0));
+        check(heapPercent == null || (heapPercent >= 1 && heapPercent <= 90), "heap_percent", "must be from 1 to 90");
     }
 
     public static NodeConfig read(Path file) {
@@ -225,7 +229,7 @@ public record NodeConfig(
     }
 
     /** Asks no name server, whose answer could change. */
-    private static boolean isLoopback(String host) {
+    static boolean isLoopback(String host) {
         try {
             return host.equals("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
         } catch (IllegalArgumentException aName) {

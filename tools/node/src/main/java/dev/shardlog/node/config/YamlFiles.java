@@ -1,5 +1,6 @@
 package dev.shardlog.node.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -14,6 +15,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -25,6 +28,7 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.exc.InvalidFormatException;
 import tools.jackson.databind.exc.InvalidNullException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
@@ -41,17 +45,52 @@ final class YamlFiles {
             .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
             .build();
 
+    private static final Pattern VARIABLE = Pattern.compile("\\$\\{([A-Z_][A-Z0-9_]*)}");
+
     private YamlFiles() {}
 
     static <T> T read(Path file, Class<T> type) {
+        return read(file, type, System.getenv());
+    }
+
+    static <T> T read(Path file, Class<T> type, Map<String, String> environment) {
         try {
             byte[] text = Files.readAllBytes(file);
-            return explained(file + ": ", () -> YAML.readValue(text, type));
+            return explained(
+                    file + ": ",
+                    () -> VARIABLE.matcher(new String(text, UTF_8)).find()
+                            ? YAML.treeToValue(expanded(YAML.readTree(text), file, environment), type)
+                            : YAML.readValue(text, type));
         } catch (NoSuchFileException absent) {
             throw Failure.invalid("there is no file " + file);
         } catch (IOException unreadable) {
             throw Failure.invalid("cannot read " + file + ": " + unreadable.getMessage());
         }
+    }
+
+    /** It replaces variables after parsing, so their values need no quoting. A key whose value they leave empty is dropped. */
+    private static JsonNode expanded(JsonNode node, Path file, Map<String, String> environment) {
+        if (node instanceof ObjectNode object) {
+            object.properties().forEach(entry -> entry.setValue(expanded(entry.getValue(), file, environment)));
+            return object.removeNulls();
+        }
+        if (node.isArray()) {
+            return YAML.createArrayNode()
+                    .addAll(node.valueStream()
+                            .map(item -> expanded(item, file, environment))
+                            .toList());
+        }
+        if (!node.isString() || node.asString().isEmpty()) {
+            return node;
+        }
+        String text = VARIABLE.matcher(node.asString()).replaceAll(variable -> {
+            String value = environment.get(variable.group(1));
+            if (value == null) {
+                throw Failure.invalid(file + ": the environment has no " + variable.group(1));
+            }
+            return Matcher.quoteReplacement(value);
+        });
+        return text.isEmpty() ? YAML.nullNode() : YAML.stringNode(text);
     }
 
     static <T> T convert(JsonNode tree, Class<T> type) {

@@ -1,5 +1,7 @@
 package dev.shardlog.node.local;
 
+import static dev.shardlog.node.config.HeapShares.weight;
+
 import com.sun.management.OperatingSystemMXBean;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.node.config.ClusterOptions;
@@ -117,16 +119,6 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
                 .mapToLong(each -> (long) weight(each) * cluster.count(each))
                 .sum();
         return Math.max(MIN_HEAP_MIB, weight(role) * Math.min(mibPerWeight, (memoryBytes >> 21) / weights));
-    }
-
-    private static int weight(Role role) {
-        return switch (role) {
-            case METADATA, COORDINATOR -> 1;
-            case BROKER, OBJECT_STORE -> 2;
-            case WRITER -> 4;
-            case OBJECT_LOG -> 5;
-            case INDEXER -> 6;
-        };
     }
 
     private List<String> words(String variable) {
