@@ -3,6 +3,7 @@ package dev.shardlog.bucket;
 import dev.shardlog.runtime.Failure;
 import java.net.URI;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param endpoints equivalent base URLs, such as one for each process of the bundled store
  * @param keys null to find credentials the usual AWS ways
  * @param trust who vouches for an {@code https} endpoint; null for the authorities that the JDK trusts
+ * @param renewals gives the same bucket with its latest keys and trust; null if they never change
  */
 public record BucketConfig(
         List<URI> endpoints,
         String region,
         String name,
         @Nullable Keys keys,
-        @Nullable TrustManagerFactory trust) {
+        @Nullable TrustManagerFactory trust,
+        @Nullable Supplier<BucketConfig> renewals) {
     /** The name of the bundled store's bucket, and of its access key. */
     public static final String BUNDLED = "shardlog";
 
@@ -31,7 +34,15 @@ public record BucketConfig(
     }
 
     public BucketConfig(List<URI> endpoints, String region, String name, @Nullable Keys keys) {
-        this(endpoints, region, name, keys, null);
+        this(endpoints, region, name, keys, null, null);
+    }
+
+    public BucketConfig renewedBy(Supplier<BucketConfig> source) {
+        return new BucketConfig(endpoints, region, name, keys, trust, source);
+    }
+
+    BucketConfig latest() {
+        return renewals == null ? this : renewals.get();
     }
 
     /** Whether the store is the bundled one, or is on this machine. A proxy is no way to either. */

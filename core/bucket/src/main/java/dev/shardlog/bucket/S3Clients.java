@@ -1,5 +1,6 @@
 package dev.shardlog.bucket;
 
+import static java.util.Objects.requireNonNull;
 import static software.amazon.awssdk.core.client.config.SdkAdvancedAsyncClientOption.FUTURE_COMPLETION_EXECUTOR;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -9,11 +10,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.TrustManager;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -49,13 +49,16 @@ final class S3Clients implements AutoCloseable {
     private final List<AddressStyle> clients;
 
     S3Clients(BucketConfig config, String root, int maxConnections, Duration timeout) {
-        BucketConfig.Keys keys = config.keys();
-        credentials = keys == null
+        credentials = config.keys() == null
                 ? new BackgroundCredentials(DefaultCredentialsProvider.builder().build(), Duration.ofSeconds(1))
-                : StaticCredentialsProvider.create(AwsBasicCredentials.create(keys.accessKey(), keys.secretKey()));
-        TrustManagerFactory trust = config.trust();
+                : () -> {
+                    BucketConfig.Keys keys = requireNonNull(config.latest().keys());
+                    return AwsBasicCredentials.create(keys.accessKey(), keys.secretKey());
+                };
+
         http = NettyNioAsyncHttpClient.builder()
-                .tlsTrustManagersProvider(trust == null ? null : trust::getTrustManagers)
+                .tlsTrustManagersProvider(
+                        config.trust() == null ? null : () -> new TrustManager[] {new LatestTrust(config)})
                 .proxyConfiguration(ProxyConfiguration.builder()
                         .useEnvironmentVariableValues(!config.isInternal())
                         .useSystemPropertyValues(!config.isInternal())

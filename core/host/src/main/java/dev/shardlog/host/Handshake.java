@@ -83,19 +83,25 @@ final class Handshake {
             throw denied("it belongs to another cluster");
         }
         byte[] nonce = nonce();
-        return new Response(PROTOCOL, true, nonce, proof("dialer", challenge, nonce), zone().tag());
+        return new Response(
+                PROTOCOL,
+                true,
+                nonce,
+                proof(credentials.secrets().getFirst(), "dialer", challenge, nonce),
+                zone().tag());
     }
 
     Welcome admitNode(Challenge challenge, Response response) {
-        if (!MessageDigest.isEqual(response.proof(), proof("dialer", challenge, response.nonce()))) {
+        if (!isProof(response.proof(), "dialer", challenge, response.nonce())) {
             throw denied("the nodes' secret is wrong");
         }
-        return new Welcome(proof("listener", challenge, response.nonce()), zone().differsFrom(response.zone()));
+        return new Welcome(
+                proof(credentials.secrets().getFirst(), "listener", challenge, response.nonce()),
+                zone().differsFrom(response.zone()));
     }
 
     void verify(Challenge challenge, Response response, Welcome welcome) {
-        if (response.node()
-                && !MessageDigest.isEqual(welcome.proof(), proof("listener", challenge, response.nonce()))) {
+        if (response.node() && !isProof(welcome.proof(), "listener", challenge, response.nonce())) {
             throw denied("it does not hold this cluster's key");
         }
         if (!response.node()) {
@@ -103,13 +109,18 @@ final class Handshake {
         }
     }
 
-    private byte[] proof(String speaker, Challenge challenge, byte[] dialerNonce) {
+    private boolean isProof(byte[] shown, String speaker, Challenge challenge, byte[] dialerNonce) {
+        return credentials.secrets().stream()
+                .anyMatch(secret -> MessageDigest.isEqual(shown, proof(secret, speaker, challenge, dialerNonce)));
+    }
+
+    private static byte[] proof(String secret, String speaker, Challenge challenge, byte[] dialerNonce) {
         if (challenge.nonce().length != NONCE_BYTES || dialerNonce.length != NONCE_BYTES) {
             throw Failure.invalid("a nonce of the wrong size");
         }
         try {
             Mac mac = Mac.getInstance(HMAC);
-            mac.init(new SecretKeySpec(credentials.key(), HMAC));
+            mac.init(new SecretKeySpec(secret.getBytes(UTF_8), HMAC));
             mac.update(challenge.nonce());
             mac.update(dialerNonce);
             return mac.doFinal((speaker + " of " + challenge.clusterId()).getBytes(UTF_8));

@@ -34,20 +34,25 @@ public final class Tls {
 
     private static final int MAX_CAUSES = 16;
 
-    private final @Nullable SslContext dialing;
-    private final @Nullable SslContext binary;
-    private final @Nullable SslContext http;
-    private final @Nullable Instant expiry;
+    private record Contexts(
+            @Nullable SslContext dialing,
+            @Nullable SslContext binary,
+            @Nullable SslContext http,
+            @Nullable Instant expiry) {}
+
+    private volatile Contexts contexts;
 
     private Tls(
             @Nullable SslContext dialing,
             @Nullable SslContext binary,
             @Nullable SslContext http,
             @Nullable Instant expiry) {
-        this.dialing = dialing;
-        this.binary = binary;
-        this.http = http;
-        this.expiry = expiry;
+        this.contexts = new Contexts(dialing, binary, http, expiry);
+    }
+
+    /** Later connections use the other's certificate and authorities. Open ones go on. */
+    void renew(Tls other) {
+        contexts = other.contexts;
     }
 
     /** A client has no certificate, and does not listen. */
@@ -79,7 +84,7 @@ public final class Tls {
 
     /** When the process's own certificate ends, or one of its issuers if that is sooner. */
     public Optional<Instant> expiry() {
-        return Optional.ofNullable(expiry);
+        return Optional.ofNullable(contexts.expiry());
     }
 
     /** Why a connection failed, if the other end cannot be trusted as it stands; trying again will not help. */
@@ -113,15 +118,16 @@ public final class Tls {
     }
 
     List<ChannelHandler> dial(Address to) {
+        SslContext dialing = contexts.dialing();
         return dialing == null ? List.of() : List.of(dialing.newHandler(Sockets.BUFFERS, to.host(), to.port()));
     }
 
     List<ChannelHandler> acceptBinary() {
-        return accept(binary);
+        return accept(contexts.binary());
     }
 
     List<ChannelHandler> acceptHttp() {
-        return accept(http);
+        return accept(contexts.http());
     }
 
     private static List<ChannelHandler> accept(@Nullable SslContext context) {

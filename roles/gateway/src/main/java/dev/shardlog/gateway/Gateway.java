@@ -77,6 +77,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -109,24 +110,30 @@ public final class Gateway implements HttpServer.Handler {
             MetadataClient metadata,
             Function<String, Backend> backends,
             String node,
-            String token,
+            Predicate<String> isClusterToken,
             HeapPool heap) {
         NodeDetours nodes = new NodeDetours(loop, network, metadata);
         ClusterCalls cluster = new NetworkCalls(loop, nodes, metadata, backends);
         return new Gateway(
                 loop,
                 node,
-                token,
+                isClusterToken,
                 metadata,
                 cluster,
                 new SearchClient(loop, nodes, metadata, cluster::tails, SearchMemory.ofThisHeap(heap), node));
     }
 
-    Gateway(Loop loop, String node, String token, Metadata metadata, ClusterCalls cluster, SearchClient search) {
+    Gateway(
+            Loop loop,
+            String node,
+            Predicate<String> isClusterToken,
+            Metadata metadata,
+            ClusterCalls cluster,
+            SearchClient search) {
         this.loop = loop;
         this.node = node;
         this.metadata = metadata;
-        this.tokens = new TokenBook(token, metadata);
+        this.tokens = new TokenBook(isClusterToken, metadata);
         this.offload = new Offload(loop);
         this.gzip = new Gzip(offload, LIMITS);
         this.routes = new RouteTable(offload, gzip);

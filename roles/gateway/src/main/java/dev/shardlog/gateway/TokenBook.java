@@ -12,6 +12,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Wire;
 import java.security.MessageDigest;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -39,21 +40,17 @@ public final class TokenBook implements Tokens {
         }
     }
 
-    private final byte[] clusterToken;
+    private final Predicate<String> isClusterToken;
     private final Metadata metadata;
 
-    public TokenBook(String clusterToken, Metadata metadata) {
-        if (clusterToken.isBlank()) {
-            throw Failure.invalid("the HTTP API needs a token");
-        }
-        this.clusterToken = clusterToken.getBytes(UTF_8);
+    public TokenBook(Predicate<String> isClusterToken, Metadata metadata) {
+        this.isClusterToken = isClusterToken;
         this.metadata = metadata;
     }
 
     @Override
     public Principal identify(String token) {
-        // The time that this takes depends only on the length of its first argument.
-        if (MessageDigest.isEqual(token.getBytes(UTF_8), clusterToken)) {
+        if (isClusterToken.test(token)) {
             return Principal.CLUSTER;
         }
         Matcher parts = NAMED.matcher(token);

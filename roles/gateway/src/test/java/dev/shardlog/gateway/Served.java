@@ -63,7 +63,7 @@ final class Served implements AutoCloseable {
                 cluster.create(indexers);
             }
             SearchClient search = new SearchClient(loop, cluster, cluster, cluster::tails, memory, "writer-1");
-            return new Gateway(loop, "writer-1", TOKEN, cluster, cluster, search);
+            return new Gateway(loop, "writer-1", TOKEN::equals, cluster, cluster, search);
         });
         url = URI.create(
                 "http://127.0.0.1:" + new HttpServer(loop, new Address("127.0.0.1", 0), limits, gateway).port());

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** One process of the bundled store. It needs only its peers, never the metadata. */
 public final class ObjectStore {
@@ -27,11 +28,17 @@ public final class ObjectStore {
      *
      * @param nodes the binary addresses of all its processes, in an order that is the same everywhere and for life
      * @param self this process's place in that list
+     * @param keys gives those that it takes now
      * @param imposed how it treats clients until it is sent another {@link Impose}
      * @param takesImpose whether it obeys one, which only a store for tests should
      */
     public record Config(
-            List<Address> nodes, int self, String bucket, BucketConfig.Keys keys, Impose imposed, boolean takesImpose) {
+            List<Address> nodes,
+            int self,
+            String bucket,
+            Supplier<List<BucketConfig.Keys>> keys,
+            Impose imposed,
+            boolean takesImpose) {
         public Config {
             if (self < 0 || self >= nodes.size() || nodes.stream().distinct().count() < nodes.size()) {
                 throw Failure.invalid("an object store must be one of its distinct nodes " + nodes);

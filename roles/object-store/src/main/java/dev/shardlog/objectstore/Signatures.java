@@ -15,6 +15,7 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.http.ContentStreamProvider;
@@ -36,16 +37,16 @@ final class Signatures {
     private static final Duration MAX_SKEW = Duration.ofMinutes(15);
 
     private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
-    private final AwsCredentialsIdentity identity;
+    private final Supplier<List<BucketConfig.Keys>> keys;
     private final Clock clock;
 
-    Signatures(BucketConfig.Keys keys) {
+    Signatures(Supplier<List<BucketConfig.Keys>> keys) {
         this(keys, Clock.systemUTC());
     }
 
-    Signatures(BucketConfig.Keys keys, Clock clock) {
+    Signatures(Supplier<List<BucketConfig.Keys>> keys, Clock clock) {
         this.clock = clock;
-        identity = AwsCredentialsIdentity.create(keys.accessKey(), keys.secretKey());
+        this.keys = keys;
     }
 
     /** Whether {@link #check} needs the body. */
@@ -80,21 +81,25 @@ final class Signatures {
                 request.putHeader(name, values);
             }
         }
-        String expected = signer.sign(sign -> sign.identity(identity)
-                        .request(request.build())
-                        .payload(ContentStreamProvider.fromByteArrayUnsafe(body))
-                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
-                        .putProperty(AwsV4HttpSigner.REGION_NAME, claim.group("region"))
-                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
-                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
-                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, coverBody(headers))
-                        .putProperty(HttpSigner.SIGNING_CLOCK, Clock.fixed(signedAt, ZoneOffset.UTC)))
-                .request()
-                .firstMatchingHeader("Authorization")
-                .orElseThrow();
-        if (!MessageDigest.isEqual(withoutSpaces(expected), withoutSpaces(claim.group()))) {
-            throw new Refusal(403, "SignatureDoesNotMatch", "the access key, the secret or the signature is wrong");
+        for (BucketConfig.Keys tried : keys.get()) {
+            AwsCredentialsIdentity identity = AwsCredentialsIdentity.create(tried.accessKey(), tried.secretKey());
+            String expected = signer.sign(sign -> sign.identity(identity)
+                            .request(request.build())
+                            .payload(ContentStreamProvider.fromByteArrayUnsafe(body))
+                            .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                            .putProperty(AwsV4HttpSigner.REGION_NAME, claim.group("region"))
+                            .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                            .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
+                            .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, coverBody(headers))
+                            .putProperty(HttpSigner.SIGNING_CLOCK, Clock.fixed(signedAt, ZoneOffset.UTC)))
+                    .request()
+                    .firstMatchingHeader("Authorization")
+                    .orElseThrow();
+            if (MessageDigest.isEqual(withoutSpaces(expected), withoutSpaces(claim.group()))) {
+                return;
+            }
         }
+        throw new Refusal(403, "SignatureDoesNotMatch", "the access key, the secret or the signature is wrong");
     }
 
     private static byte[] withoutSpaces(String authorization) {

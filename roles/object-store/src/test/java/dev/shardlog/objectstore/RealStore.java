@@ -59,7 +59,8 @@ final class RealStore implements AutoCloseable {
         EventLoop loop = new EventLoop("store-" + node, fatal::add);
         SocketNetwork network = new SocketNetwork(loop, Credentials.node("cluster", "secret", "token"));
         FolderDisk disk = new FolderDisk(folderOf(node));
-        ObjectStore.Config config = new ObjectStore.Config(addresses, node, "logs", KEYS, Impose.LOCAL, allowsFaults);
+        ObjectStore.Config config =
+                new ObjectStore.Config(addresses, node, "logs", () -> List.of(KEYS), Impose.LOCAL, allowsFaults);
         ObjectStore store = loop.call(() -> new ObjectStore(loop, network, network, disk, config, StoreTuning.DEFAULT));
         network.listen(addresses.get(node));
         new HttpServer(

@@ -69,7 +69,8 @@ class SkewedStoreTest {
         Address address = new Address("127.0.0.1", Ports.one());
         BucketConfig config =
                 new BucketConfig(List.of(URI.create("http://" + address)), "us-east-1", "logs", RealStore.KEYS);
-        Signatures signatures = new Signatures(RealStore.KEYS, Clock.offset(Clock.systemUTC(), Duration.ofDays(days)));
+        Signatures signatures =
+                new Signatures(() -> List.of(RealStore.KEYS), Clock.offset(Clock.systemUTC(), Duration.ofDays(days)));
         AtomicInteger refusals = new AtomicInteger();
         try (EventLoop loop = new EventLoop("store", Throwable::printStackTrace);
                 Client client = new Client(config, "cluster")) {

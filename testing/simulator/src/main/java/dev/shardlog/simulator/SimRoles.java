@@ -177,7 +177,7 @@ final class SimRoles {
     Gateway startGateway(Consumer<ClusterState> watcher) {
         MetadataClient own = new MetadataClient(node, network, metadata);
         own.onChange(() -> watcher.accept(own.state()));
-        return Gateway.connect(node, network, own, backends, node.name(), TOKEN, heap);
+        return Gateway.connect(node, network, own, backends, node.name(), TOKEN::equals, heap);
     }
 
     private LogReader reader(Duration pace) {

@@ -149,9 +149,10 @@ public final class Host {
 
     /** Only a writer serves clients on the binary protocol. */
     private Done followTokens() {
-        TokenBook tokens = new TokenBook(node.secrets().token(), metadata());
+        TokenBook tokens = new TokenBook(node.credentials()::isClusterToken, metadata());
         sockets.admitOnly(tokens);
         metadata().onChange(() -> sockets.admitOnly(tokens));
+        loop.every(Keyring.PERIOD, () -> sockets.admitOnly(tokens));
         return Done.DONE;
     }
 

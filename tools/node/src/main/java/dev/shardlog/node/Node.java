@@ -24,9 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A running node: its configuration, its data folder and its loops. */
 public final class Node implements AutoCloseable {
     private final NodeConfig config;
-    private final Secrets secrets;
-    private final Credentials credentials;
-    private final BucketConfig bucket;
+    private final Keyring keyring;
     private final Decorator decorator;
     private final DataFolder data;
     private final Consumer<Throwable> onFatal;
@@ -40,11 +38,9 @@ public final class Node implements AutoCloseable {
         this.config = config;
         this.onFatal = onFatal;
         this.probes = new Probes(config.role(), System::nanoTime);
-        this.secrets = Secrets.read(file.resolveSibling(config.secrets()));
-        this.credentials = config.credentials(secrets, file);
+        this.keyring = new Keyring(config, file);
         // Until the cluster's settings are known.
-        credentials.zone().compress(false);
-        this.bucket = config.bucket().with(secrets.bucket(), file);
+        keyring.credentials().zone().compress(false);
         this.data = DataFolder.claim(file.resolveSibling(config.data()), config);
         this.decorator = config.allowFaults() ? new FaultInjector(data.state()) : Decorator.NONE;
     }
@@ -64,6 +60,8 @@ public final class Node implements AutoCloseable {
             // The port comes first, so that a second copy of a running node stops before it joins in its place.
             main.listen();
             node.watchDisk(main, file.resolveSibling(config.data()));
+            main.loop()
+                    .execute(() -> node.keyring.watch(main.loop(), main.loop().worker("keyring")));
             Roles.start(node, main);
             if (config.httpPort() != null && !NodeConfig.servesHttp(config.role())) {
                 node.serveHttp(main, new HttpServer.Limits(0, 0), ProbedHandler.NO_API);
@@ -88,7 +86,7 @@ public final class Node implements AutoCloseable {
                 new HttpServer(
                         host.eventLoop(),
                         config.httpListenAddress(),
-                        credentials.tls(),
+                        credentials().tls(),
                         limits,
                         new ProbedHandler(probes, api)));
     }
@@ -102,6 +100,10 @@ public final class Node implements AutoCloseable {
     void stop() {
         probes.stop();
         shutdown.run();
+    }
+
+    Keyring keyring() {
+        return keyring;
     }
 
     Probes probes() {
@@ -121,15 +123,15 @@ public final class Node implements AutoCloseable {
     }
 
     public Secrets secrets() {
-        return secrets;
+        return keyring.secrets();
     }
 
     public Credentials credentials() {
-        return credentials;
+        return keyring.credentials();
     }
 
     public BucketConfig bucket() {
-        return bucket;
+        return keyring.bucket();
     }
 
     public Disk disk() throws IOException {

@@ -25,6 +25,7 @@ final class ProcessFigures {
     private final Metadata metadata;
     private final Credentials credentials;
     private final DiskMonitor disk;
+    private final Keyring keyring;
     private Condition condition = Condition.STARTING;
     private long cpuMicros;
     private long crossedBytes;
@@ -33,6 +34,7 @@ final class ProcessFigures {
     private ProcessFigures(Loop loop, Metadata metadata, Presence presence, Node node) {
         this.metadata = metadata;
         this.disk = node.diskMonitor();
+        this.keyring = node.keyring();
         this.credentials = node.credentials();
         this.presence = presence;
         loop.every(PERIOD, () -> {
@@ -55,6 +57,7 @@ final class ProcessFigures {
         figures.put(Condition.CROSS_ZONE_BYTES, crossedBytes);
         figures.put(Condition.CROSS_ZONE_PLAIN_BYTES, plainBytes);
         List<String> problems = new ArrayList<>(disk.problems());
+        problems.addAll(keyring.problems());
         credentials.tls().expiry().ifPresent(end -> {
             figures.put("certificate_expires_s", end.getEpochSecond());
             if (end.isBefore(Instant.EPOCH.plus(metadata.nowMicros(), ChronoUnit.MICROS))) {

@@ -36,6 +36,6 @@ public final class CertsCommand extends CliCommand {
             throw Failure.invalid("--days must be from 2 to " + Authority.NODE_LIFE.toDays());
         }
         (create ? Authority.create(authority) : Authority.open(authority)).issue(hosts, Duration.ofDays(days), dir);
-        out.printf("%s has a certificate for %s. A node reads it at its start.%n", dir, String.join(", ", hosts));
+        out.printf("%s has a certificate for %s.%n", dir, String.join(", ", hosts));
     }
 }

@@ -49,7 +49,7 @@ public final class BucketFiles {
             Secrets secrets = Secrets.read(secretsFile);
             ObjectNode tree = YamlFiles.YAML.valueToTree(config);
             tree.set("bucket", YamlFiles.YAML.valueToTree(bucket.place()));
-            replace(secretsFile, new Secrets(secrets.secret(), secrets.token(), bucket.keys()));
+            replace(secretsFile, secrets.withBucket(bucket.keys()));
             replace(file, YamlFiles.convert(tree, NodeConfig.class));
         }
     }

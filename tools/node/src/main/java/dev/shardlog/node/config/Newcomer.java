@@ -92,11 +92,7 @@ public record Newcomer(
             throw Failure.conflict(dir.resolve(name) + " exists already; a new node needs a new name");
         }
         FolderDisk.createDurably(dir.resolve(name).toAbsolutePath());
-        Blueprint.write(
-                dir,
-                config,
-                bucket == null ? secrets : new Secrets(secrets.secret(), secrets.token(), bucket.keys()),
-                authority);
+        Blueprint.write(dir, config, bucket == null ? secrets : secrets.withBucket(bucket.keys()), authority);
         return config;
     }
 

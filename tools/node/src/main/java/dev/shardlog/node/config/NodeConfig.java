@@ -117,7 +117,8 @@ public record NodeConfig(
                     region,
                     name,
                     keys,
-                    ca == null ? null : Trust.of(configFile.resolveSibling(ca)).managers());
+                    ca == null ? null : Trust.of(configFile.resolveSibling(ca)).managers(),
+                    null);
         }
     }
 
@@ -152,7 +153,9 @@ public record NodeConfig(
 
     /** What this node proves and asks for. {@code file} is where the configuration was read. */
     public Credentials credentials(Secrets known, Path file) throws IOException {
-        return Credentials.node(cluster, known.secret(), known.token())
+        Credentials own = Credentials.node(cluster, known.secret(), known.token());
+        Secrets also = known.also();
+        return (also == null ? own : own.accepting(also.secret(), also.token()))
                 .in(zone)
                 .over(tls == null ? Tls.OFF : tls.load(file));
     }

@@ -19,7 +19,7 @@ final class GatewayPart {
                 host.metadata(),
                 new Backends(host),
                 node.config().name(),
-                node.secrets().token(),
+                node.credentials()::isClusterToken,
                 heap));
         warmUp.loadCode();
         node.serveHttp(host, Gateway.LIMITS.countedIn(heap), gateway);

@@ -3,7 +3,6 @@ package dev.shardlog.node.roles;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.Impose;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
@@ -21,8 +20,7 @@ final class ObjectStoreRole {
 
     static void start(Node node, Host host) {
         NodeConfig config = node.config();
-        BucketConfig.Keys keys = node.secrets().bucket();
-        if (keys == null) {
+        if (node.secrets().bucket() == null) {
             throw Failure.invalid("an object store needs 'bucket' in " + config.secrets());
         }
         NavigableMap<String, Address> stores = requireNonNull(config.objectStores());
@@ -30,7 +28,7 @@ final class ObjectStoreRole {
                 List.copyOf(stores.values()),
                 stores.headMap(config.name()).size(),
                 config.bucket().name(),
-                keys,
+                () -> node.secrets().acceptedBucketKeys(),
                 Impose.named(requireNonNullElse(config.objectLatency(), "local")),
                 config.takesImpose());
         ObjectStore store = host.build(() -> new ObjectStore(

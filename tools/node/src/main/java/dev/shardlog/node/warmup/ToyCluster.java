@@ -73,7 +73,7 @@ final class ToyCluster {
                 backends,
                 WriterTuning.DEFAULT.withCacheBytes(CACHE_BYTES));
         INDEXERS.forEach(name -> startIndexer(name, withLucene));
-        this.gateway = Gateway.connect(loop, network, metadata, backends, WRITER, TOKEN, HeapPool.unlimited());
+        this.gateway = Gateway.connect(loop, network, metadata, backends, WRITER, TOKEN::equals, HeapPool.unlimited());
     }
 
     private void startIndexer(String name, boolean withLucene) {

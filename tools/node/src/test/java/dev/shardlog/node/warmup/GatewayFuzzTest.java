@@ -231,7 +231,7 @@ class GatewayFuzzTest {
                 name -> backend,
                 WriterTuning.DEFAULT);
         gateway = Gateway.connect(
-                node, node.network(), metadata, name -> backend, "writer", "fuzz", HeapPool.unlimited());
+                node, node.network(), metadata, name -> backend, "writer", "fuzz"::equals, HeapPool.unlimited());
     }
 
     /** On an empty disk. The size of its buffers decides how its writes fall into pages and refreshes. */

@@ -1,0 +1,124 @@
+package dev.shardlog.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.bucket.BucketConfig;
+import dev.shardlog.host.Credentials;
+import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.node.config.Secrets;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's secrets and certificates, as their files last held them whole. Any thread may read it. */
+final class Keyring {
+    static final Duration PERIOD = Duration.ofSeconds(1);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Keyring.class);
+
+    private final NodeConfig config;
+    private final Path file;
+    private final Credentials credentials;
+    private volatile Secrets secrets;
+    private volatile BucketConfig bucket;
+    private volatile List<String> problems = List.of();
+    private List<String> loaded;
+
+    /** @param file where the configuration was read */
+    Keyring(NodeConfig config, Path file) throws IOException {
+        this.config = config;
+        this.file = file;
+        this.loaded = contents();
+        this.secrets = Secrets.read(file.resolveSibling(config.secrets()));
+        this.credentials = config.credentials(secrets, file);
+        this.bucket = config.bucket().with(secrets.bucket(), file);
+    }
+
+    Secrets secrets() {
+        return secrets;
+    }
+
+    /** It follows later changes. */
+    Credentials credentials() {
+        return credentials;
+    }
+
+    /** It follows later changes. */
+    BucketConfig bucket() {
+        return bucket.renewedBy(() -> bucket);
+    }
+
+    List<String> problems() {
+        return problems;
+    }
+
+    /** Call it on the loop. */
+    void watch(Loop loop, Worker worker) {
+        loop.after(
+                loop.sleep(PERIOD)
+                        .thenCompose(woken -> worker.run(() -> {
+                            reload();
+                            return Done.DONE;
+                        })),
+                () -> watch(loop, worker));
+    }
+
+    /** Takes all of the files or none, since they may be half replaced. This blocks. */
+    void reload() {
+        List<String> found = contents();
+        try {
+            if (!found.equals(loaded)) {
+                load();
+                loaded = found;
+                LOG.info("the node has taken its changed secrets and certificates");
+            }
+            problems = List.of();
+        } catch (IOException | RuntimeException unusable) {
+            List<String> now = List.of("it keeps its old secrets and certificates: " + unusable.getMessage());
+            if (!now.equals(problems)) {
+                LOG.warn("{}", now.getFirst());
+            }
+            problems = now;
+        }
+    }
+
+    private void load() throws IOException {
+        Secrets next = Secrets.read(file.resolveSibling(config.secrets()));
+        if ((next.bucket() == null) != (secrets.bucket() == null)) {
+            throw Failure.invalid("adding or removing the bucket's keys needs a restart");
+        }
+        BucketConfig nextBucket = config.bucket().with(next.bucket(), file);
+        credentials.renew(config.credentials(next, file));
+        secrets = next;
+        bucket = nextBucket;
+    }
+
+    /** A watch on the files would miss a link that is turned to other ones, which is how mounted secrets change. */
+    private List<String> contents() {
+        return Stream.concat(
+                        Stream.of(config.secrets(), config.bucket().ca()),
+                        Stream.ofNullable(config.tls())
+                                .flatMap(tls -> Stream.of(tls.ca(), tls.certificate(), tls.key())))
+                .filter(Objects::nonNull)
+                .map(this::textOf)
+                .toList();
+    }
+
+    private String textOf(String name) {
+        try {
+            return new String(Files.readAllBytes(file.resolveSibling(name)), UTF_8);
+        } catch (IOException unreadable) {
+            return ""; // Loading it says why.
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package dev.shardlog.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.bucket.BucketConfig;
+import dev.shardlog.host.EventLoop;
+import dev.shardlog.host.SocketNetwork;
+import dev.shardlog.node.config.Authority;
+import dev.shardlog.node.config.Blueprint;
+import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class KeyringTest {
+    private static final String OLD =
+            "secret: the-nodes-old-secret, token: the-clusters-old-token, bucket: {access_key: a, secret_key: old}";
+    private static final String NEW = OLD.replace("old", "new");
+
+    @WireName("test.hello")
+    record Hello() implements Request<Done> {}
+
+    private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+    private final EventLoop loop = new EventLoop("test", fatal::add);
+
+    @TempDir
+    Path dir;
+
+    private final class Peer {
+        final Path home;
+        final Keyring keyring;
+        final Address address;
+
+        Peer(String name) throws IOException {
+            Path file = Blueprint.configFile(dir, name);
+            home = file.getParent();
+            Files.writeString(home.resolve("secrets.yaml"), "{" + OLD + "}");
+            keyring = new Keyring(NodeConfig.read(file), file);
+            SocketNetwork network = new SocketNetwork(loop, keyring.credentials());
+            network.serve(Hello.class, hello -> Done.now());
+            address = network.listen(new Address("127.0.0.1", 0));
+        }
+
+        void change(String secrets, String authorities) throws IOException {
+            Files.writeString(home.resolve("secrets.yaml"), "{" + secrets + "}");
+            Files.writeString(home.resolve("tls/ca.pem"), authorities);
+            keyring.reload();
+        }
+
+        void dial(Peer other) {
+            SocketNetwork network = new SocketNetwork(loop, keyring.credentials());
+            loop.call(() -> network.call(other.address, new Hello(), Duration.ofSeconds(50)))
+                    .join();
+        }
+    }
+
+    @BeforeEach
+    void create() throws IOException {
+        Blueprint.onLoopback(ClusterOptions.DEFAULT.with(Map.of("tls", true)), null)
+                .create(dir);
+    }
+
+    @AfterEach
+    void noNodeStopped() {
+        loop.close();
+        assertThat(fatal).isEmpty();
+    }
+
+    @Test
+    void nodesCanDialEachOtherAtEveryStepOfARotationAndThenTheOldSecretsFail() throws IOException {
+        Peer one = new Peer("broker-1");
+        Peer other = new Peer("broker-2");
+        Peer leftBehind = new Peer("broker-3");
+        Authority next = Authority.create(dir.resolve("next"));
+        String nextAlone = Files.readString(dir.resolve("next/ca.pem"));
+        String both = Files.readString(dir.resolve("ca.pem")) + nextAlone;
+
+        for (String secrets : List.of(OLD + ", also: {" + NEW + "}", NEW + ", also: {" + OLD + "}", NEW)) {
+            for (Peer peer : List.of(one, other)) {
+                if (secrets.startsWith(NEW)) {
+                    next.issue(List.of("127.0.0.1"), Authority.NODE_LIFE, peer.home.resolve("tls"));
+                }
+                peer.change(secrets, secrets.equals(NEW) ? nextAlone : both);
+                one.dial(other);
+                other.dial(one);
+            }
+        }
+
+        assertThat(one.keyring.credentials().isClusterToken("the-clusters-new-token"))
+                .isTrue();
+        assertThat(one.keyring.credentials().isClusterToken("the-clusters-old-token"))
+                .isFalse();
+        assertThat(one.keyring.secrets().acceptedBucketKeys()).containsExactly(new BucketConfig.Keys("a", "new"));
+        assertThatThrownBy(() -> leftBehind.dial(one)).hasMessageContaining("not trusted");
+        other.change(OLD, nextAlone);
+        assertThatThrownBy(() -> other.dial(one)).hasMessageContaining("secret is wrong");
+    }
+
+    @Test
+    void halfReplacedFilesChangeNothingAndShowInHealth() throws IOException {
+        Peer one = new Peer("broker-1");
+        Peer other = new Peer("broker-2");
+
+        Files.writeString(one.home.resolve("tls/node.key"), Files.readString(other.home.resolve("tls/node.key")));
+        one.change(NEW, Files.readString(dir.resolve("ca.pem")));
+
+        assertThat(one.keyring.problems()).singleElement().asString().contains("keeps its old secrets");
+        other.dial(one);
+
+        Files.writeString(one.home.resolve("tls/node.pem"), Files.readString(other.home.resolve("tls/node.pem")));
+        one.keyring.reload();
+        assertThat(one.keyring.problems()).isEmpty();
+        assertThat(one.keyring.secrets().token()).isEqualTo("the-clusters-new-token");
+    }
+}
