@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import dev.shardlog.client.Submission.Part;
+import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.LastEntries.Last;
@@ -392,10 +393,11 @@ final class Delivery {
             }
         }
 
-        /** A paced entry rests for the last quarter of its time, so that it ends in a clear refusal and not in doubt. */
+        /** A paced entry rests for the last quarter of its time or more, so that it ends in a clear refusal and not in doubt. */
         @Override
         public boolean maySend(boolean paced) {
-            boolean late = request.deadlineNs() - loop.nowNs() < (request.deadlineNs() - startNs) / 4;
+            long restNs = Math.max((request.deadlineNs() - startNs) / 4, Append.LONGEST_TURN_WAIT.toNanos() * 9 / 8);
+            boolean late = request.deadlineNs() - loop.nowNs() < restNs;
             return !(paced && late) && request.maySend().getAsBoolean();
         }
 

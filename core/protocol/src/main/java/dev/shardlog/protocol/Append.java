@@ -3,6 +3,7 @@ package dev.shardlog.protocol;
 import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -16,6 +17,9 @@ import java.util.List;
 @WireName("writer.append")
 public record Append(byte[] entries, long aliases, UsedNames pending)
         implements Request<Append.Answers>, Request.CarriesLog, Request.FromClient {
+    /** How long an entry may wait for its turn before it is {@linkplain Verdict#PACED turned away}. */
+    public static final Duration LONGEST_TURN_WAIT = Duration.ofMillis(400);
+
     public Append(byte[] entries, long aliases) {
         this(entries, aliases, UsedNames.NONE);
     }

@@ -31,6 +31,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import dev.shardlog.protocol.ProducerId;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +69,8 @@ final class AliasFence {
         this.creator = new IndexCreator(loop, metadata);
     }
 
-    void serve(Network network) {
+    /** @param inquired hears of a producer before anyone is told its last entries */
+    void serve(Network network, Consumer<ProducerId> inquired) {
         network.serve(
                 Aliases.Lookup.class,
                 lookup -> lookup.current().overlaps(held)
@@ -75,7 +78,10 @@ final class AliasFence {
                         : completedFuture(pageFrom(lookup.from())));
         network.serve(HoldNames.class, hold -> completedFuture(hold(hold)));
         network.serve(ReleaseNames.class, release -> completedFuture(release(release)));
-        network.serve(LastEntries.class, asked -> completedFuture(find(asked)));
+        network.serve(LastEntries.class, asked -> {
+            inquired.accept(asked.producer());
+            return completedFuture(find(asked));
+        });
     }
 
     /** Call it in the same turn that gives up the shards which this state has taken away, or a refusal would not bind their next owner. */

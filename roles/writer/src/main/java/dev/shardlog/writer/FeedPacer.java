@@ -1,6 +1,13 @@
 package dev.shardlog.writer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Layout;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.runtime.Trigger;
+import java.util.LinkedHashMap;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.log.ShardLog;
@@ -16,12 +23,15 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Keeps feeds from outrunning the indexers. It asks them how far they have come, and turns away what a {@link ShardPace} has no
- * room for. Senders resend that, so nothing waits here.
+ * Keeps feeds from outrunning the indexers. It asks them how far they have come, and has two limits. What goes far beyond the
+ * usual load waits briefly for its partition's {@link SurgeLimit}, so that no backlog forms. Where one has formed all the same,
+ * a {@link ShardPace} turns entries away, and their senders resend them.
  */
 final class FeedPacer {
     private static final Duration PERIOD = Duration.ofMillis(300);
     private static final Duration SHORT_PERIOD = Duration.ofMillis(50);
+    private static final Duration SURGE_PERIOD = Duration.ofMillis(20);
+    private static final Duration RELEASE_GAP = Duration.ofMillis(4);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     private final Loop loop;
@@ -30,51 +40,140 @@ final class FeedPacer {
     private final OwnedShards shards;
     private final FeedDetector feeds = new FeedDetector();
     private final Set<String> asking = new HashSet<>();
+    private final Map<Integer, SurgeQueue> surges = new TreeMap<>();
+    private final long mostWaitingBytes;
+    private final Trigger release;
     private Loop.Timer nextPoll;
+    private long waitingBytes;
+
+    /** Read once for many entries. */
+    private long awakeNs;
+
+    private boolean surging;
     private boolean pollsSoon;
     private long limitedShards;
-    private long refusals;
+    private long pacedEntries;
 
-    FeedPacer(Loop loop, Network network, Metadata metadata, OwnedShards shards) {
+    FeedPacer(Loop loop, Network network, Metadata metadata, OwnedShards shards, long mostWaitingBytes) {
         this.loop = loop;
         this.network = network;
         this.metadata = metadata;
         this.shards = shards;
+        this.mostWaitingBytes = mostWaitingBytes;
+        this.release = new Trigger(loop, RELEASE_GAP, this::release);
         this.nextPoll = loop.schedule(PERIOD, this::poll);
     }
 
-    /** Call it with each append, before {@link #admits}. */
+    /** Call it with each append, before {@link #mustWait} and {@link #admits}. */
     void observe(List<Entry> entries) {
-        if (limitedShards > 0) {
+        awakeNs = loop.awakeNs();
+        if (limitedShards > 0 || surging) {
             feeds.observe(entries, loop.nowNs());
         }
     }
 
+    /** If so, {@link #enqueue} it. */
+    boolean mustWait(OwnedShard shard, Entry entry) {
+        SurgeQueue surge = shard.surge;
+        return surge != null && !(surge.isEmpty() && surge.limit.hasRoom(awakeNs)) && feeds.isFromFeed(entry);
+    }
+
+    void enqueue(OwnedShard shard, Entry entry, SurgeQueue.Turn turn) {
+        SurgeQueue surge = requireNonNull(shard.surge);
+        pacedEntries++;
+        if (waitingBytes >= mostWaitingBytes) {
+            turn.take(entry, false);
+            return;
+        }
+        waitingBytes += entry.size();
+        surge.add(
+                entry,
+                (kept, hasRoom) -> {
+                    waitingBytes -= kept.size();
+                    turn.take(kept, hasRoom);
+                },
+                awakeNs);
+        release.request();
+    }
+
+    /** Whoever asks for a producer's last entries should not find later that more were waiting here. */
+    void turnAway(ProducerId producer) {
+        surges.values().forEach(surge -> surge.turnAway(producer));
+    }
+
+    long waitingBytes() {
+        return waitingBytes;
+    }
+
+    private void release() {
+        awakeNs = loop.awakeNs();
+        surges.values().forEach(surge -> surge.release(awakeNs));
+        if (waitingBytes > 0) {
+            release.request();
+        }
+    }
+
+    /** The last check of an entry. One that passes counts as logged. */
     boolean admits(OwnedShard shard, Entry entry) {
         ShardLog log = shard.writableLog();
         if (log != null && !pollsSoon && shard.pace.isSurprisedBy(log.tail())) {
             // In one period the log can take what the replicas need seconds for.
-            pollsSoon = true;
-            nextPoll.cancel();
-            nextPoll = loop.schedule(Duration.ZERO, this::poll);
+            pollNow();
         }
         boolean admitted = log == null
                 || limitedShards == 0
                 || shard.pace.admits(log.next())
                 || !log.isNew(entry)
                 || (!feeds.isFromFeed(entry) && shard.pace.takeFromReserve(entry.count()));
-        refusals += admitted ? 0 : 1;
+        pacedEntries += admitted ? 0 : 1;
+        SurgeQueue surge = shard.surge;
+        if (admitted && surge != null && (!surging || log == null || log.isNew(entry))) {
+            long load = entry.size() + (long) SurgeLimit.WRITE_BYTES * entry.count();
+            surge.limit.take(load, surging && feeds.isFromFeed(entry), awakeNs);
+            if (!surging && surge.limit.isLimiting()) {
+                surging = true;
+                pollNow();
+            }
+        }
         return admitted;
+    }
+
+    private void pollNow() {
+        pollsSoon = true;
+        nextPoll.cancel();
+        nextPoll = loop.schedule(Duration.ZERO, this::poll);
+    }
+
+    /** Gives each shard the queue of its partition. One that has lost its shards stays until it is empty. */
+    private void updateSurges(Layout layout) {
+        long nowNs = loop.awakeNs();
+        Map<Integer, Integer> owned = new TreeMap<>();
+        for (Partition partition : layout.partitions()) {
+            for (int number : partition.shards()) {
+                OwnedShard shard = shards.get(number);
+                if (shard != null) {
+                    shard.surge = surges.computeIfAbsent(partition.id(), id -> new SurgeQueue(nowNs));
+                    owned.merge(partition.id(), 1, Integer::sum);
+                }
+            }
+            Integer count = owned.get(partition.id());
+            if (count != null) {
+                requireNonNull(surges.get(partition.id())).limit.update((double) count / partition.shards().size(), nowNs);
+            }
+        }
+        surges.entrySet().removeIf(each -> !owned.containsKey(each.getKey()) && each.getValue().isEmpty());
+        surging = surges.values().stream().anyMatch(surge -> surge.limit.isLimiting());
     }
 
     void report(Map<String, Long> figures) {
         figures.put("paced_shards", limitedShards);
-        figures.put("paced_entries", refusals);
+        figures.put("paced_entries", pacedEntries);
     }
 
     private void poll() {
         ClusterState state = metadata.state();
         Map<String, Map<Integer, Long>> tailsByIndexer = new TreeMap<>();
+        updateSurges(state.layout());
         limitedShards = 0;
         boolean soon = false;
         for (OwnedShard shard : shards.all()) {
@@ -82,7 +181,7 @@ final class FeedPacer {
             if (log != null && !state.layout().isEmpty() && !shard.pace.isIdle(log.tail())) {
                 // A pause of this node must not look like lag or silence of the replicas.
                 shard.pace.update(log.tail(), log.next(), loop.awakeNs());
-                limitedShards += shard.pace.isLimited() ? 1 : 0;
+                limitedShards += shard.pace.isLimited() || (shard.surge != null && shard.surge.limit.isLimiting()) ? 1 : 0;
                 soon |= shard.pace.needsNews();
                 for (String indexer : state.layout().replicasOf(shard.number)) {
                     tailsByIndexer
@@ -97,23 +196,35 @@ final class FeedPacer {
                 ask(indexer, tails);
             }
         });
-        pollsSoon = soon;
-        nextPoll = loop.schedule(soon ? SHORT_PERIOD : PERIOD, this::poll);
+        pollsSoon = soon || surging;
+        nextPoll = loop.schedule(surging ? SURGE_PERIOD : soon ? SHORT_PERIOD : PERIOD, this::poll);
     }
 
     private void ask(Member indexer, Map<Integer, Long> tails) {
+        long askedNs = loop.awakeNs();
         loop.when(
                 network.call(indexer.address(), new AskProgress(List.copyOf(tails.keySet())), TIMEOUT),
                 report -> {
                     asking.remove(indexer.name());
-                    for (AskProgress.Progress progress : report.shards()) {
-                        OwnedShard shard = shards.get(progress.shard());
-                        Long tail = tails.get(progress.shard());
-                        if (shard != null && tail != null) {
-                            shard.pace.hear(indexer.name(), progress, tail, loop.awakeNs());
-                        }
-                    }
+                    hear(indexer.name(), report, tails, askedNs);
                 },
                 failure -> asking.remove(indexer.name()));
+    }
+
+    private void hear(String indexer, AskProgress.Report report, Map<Integer, Long> tails, long askedNs) {
+        long nowNs = loop.awakeNs();
+        Map<SurgeQueue, Long> delaysNs = new LinkedHashMap<>();
+        for (AskProgress.Progress progress : report.shards()) {
+            OwnedShard shard = shards.get(progress.shard());
+            Long tail = tails.get(progress.shard());
+            if (shard != null && tail != null) {
+                shard.pace.hear(indexer, progress, tail, nowNs);
+                if (shard.surge != null) {
+                    long delayNs = progress.applied() < tail ? shard.releases.ageNs(progress.applied(), nowNs) : nowNs - askedNs;
+                    delaysNs.merge(shard.surge, delayNs, Math::max);
+                }
+            }
+        }
+        delaysNs.forEach((surge, delayNs) -> surge.hear(indexer, delayNs, nowNs));
     }
 }

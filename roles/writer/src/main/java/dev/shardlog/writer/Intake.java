@@ -68,21 +68,37 @@ final class Intake {
             OwnedShard shard = shards.get(entry.shard());
             if (shard == null) {
                 reply.refuse(place, Verdict.MOVED);
+            } else if (pacer.mustWait(shard, entry)) {
+                holdBack(shard, entry, basis, reply, place);
             } else {
-                boolean hasRoom = budget.admits(shard, entry.size());
-                refusals += hasRoom ? 0 : 1;
                 reply.measure(place, entry, shard.meter);
-                shard.offer(entry, basis, reply, place, hasRoom ? refusalOf(shard, entry) : Verdict.OVERLOADED);
+                shard.offer(entry, basis, reply, place, refusalOf(shard, entry, true));
             }
         }
         return reply.last();
     }
 
-    private @Nullable Verdict refusalOf(OwnedShard shard, Entry entry) {
+    /** Its wait is not measured, since it says nothing of the backend. */
+    private void holdBack(OwnedShard shard, Entry entry, AliasFence.Basis basis, Reply reply, int place) {
+        pacer.enqueue(shard, entry, (kept, hasTurn) -> {
+            if (shard.phase() == OwnedShard.Phase.CLOSED) {
+                reply.refuse(place, Verdict.MOVED);
+            } else if (!reply.isFinished()) {
+                budget.recountIfShort();
+                shard.offer(kept, basis, reply, place, refusalOf(shard, kept, hasTurn));
+            }
+        });
+    }
+
+    private @Nullable Verdict refusalOf(OwnedShard shard, Entry entry, boolean hasTurn) {
+        if (!budget.admits(shard, entry.size())) {
+            refusals++;
+            return Verdict.OVERLOADED;
+        }
         if (keys >= keyLimit && entry.producer().isKey()) {
             return Verdict.TOO_MANY_KEYS;
         }
-        return pacer.admits(shard, entry) ? null : Verdict.PACED;
+        return hasTurn && pacer.admits(shard, entry) ? null : Verdict.PACED;
     }
 
     /** How many entries with idempotency keys the shards remembered at the last tick. */

@@ -34,6 +34,12 @@ final class OwnedShard {
     final int epoch;
     final StallTimer progress;
     final ShardPace pace = new ShardPace();
+    final ReleaseTimes releases = new ReleaseTimes();
+
+    /** That of its partition, if it has one. */
+    @Nullable
+    SurgeQueue surge;
+
 
     long gainedNs;
 

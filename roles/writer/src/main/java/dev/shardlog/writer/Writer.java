@@ -94,7 +94,7 @@ public final class Writer {
         this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);
-        this.pacer = new FeedPacer(loop, network, metadata, shards);
+        this.pacer = new FeedPacer(loop, network, metadata, shards, tuning.unreleasedBytes() / 4);
         this.intake = new Intake(loop, metadata, shards, contacts, pacer, tuning);
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
@@ -106,7 +106,7 @@ public final class Writer {
         Network served = NodeDetourServer.on(network, metadata);
         served.serveInParts(Append.class, intake::append);
         new DetourServer(served, metadata, contacts, presence.name()).serve();
-        aliases.serve(served);
+        aliases.serve(served, pacer::turnAway);
         served.serve(AskUnwritable.class, asked -> completedFuture(silentShards()));
         served.serve(Fetch.class, tails::fetch);
         served.serve(ConfirmTails.class, tails::confirm);
@@ -234,7 +234,7 @@ public final class Writer {
         figures.put("released_writes", releasedWrites);
         written = releasedWrites > 0;
         long unreleasedBytes = intake.heldBytes();
-        inPool.hold(tuning.cacheBytes() + tables.usedBytes() + unreleasedBytes);
+        inPool.hold(tuning.cacheBytes() + tables.usedBytes() + unreleasedBytes + pacer.waitingBytes());
         figures.put("unreleased_bytes", unreleasedBytes);
         figures.put("overloaded_entries", intake.refusals());
         figures.put("idempotency_keys", intake.keys());
@@ -287,6 +287,7 @@ public final class Writer {
             OwnedShard owned = shards.get(log.shard());
             if (owned != null) {
                 owned.meter.logged(batch.block().span(), batch.block().size());
+                owned.releases.add(batch.position(), loop.awakeNs());
                 LeadIn leadIn = owned.leadIn();
                 if (leadIn != null) {
                     leadIn.copy(batch.block());

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,30 @@ class FeedPacingTest {
         assertThat(scene.cluster.names(Role.INDEXER))
                 .anyMatch(indexer -> scene.cluster.condition(indexer).ready());
         scene.cluster.awaitGreen();
+    }
+
+    @Test
+    void aSurgeWaitsBeforeTheLogWhileATillPassesIt() {
+        String till = newProducer();
+        for (int sequence = 1; sequence <= 40; sequence++) {
+            http.await("POST /shop/_append", request(till, sequence, 1));
+            scene.runMillis(250);
+        }
+        assertThat(figure("paced_entries")).isZero();
+        List<String> feeds = Stream.generate(this::newProducer).limit(12).toList();
+        feeds.forEach(feed -> http.persist("POST /shop/_append", request(feed, 1, 400), feedAnswers::add));
+        scene.runMillis(350);
+        CompletableFuture<Http.Answer> change = new CompletableFuture<>();
+        http.send("POST /shop/_append", request(till, 41, 1), change::complete);
+        scene.runMillis(50);
+        assertThat(change).isCompletedWithValueMatching(Http.Answer::isOk);
+        assertThat(feedAnswers).hasSizeLessThan(10);
+
+        scene.until("the feeds are answered", () -> feedAnswers.size() == feeds.size());
+        assertThat(feedAnswers).allMatch(Http.Answer::isOk);
+        assertThat(http.await("GET /shop/_doc/0", "").get("_version").asInt()).isEqualTo(41 + feeds.size());
+        scene.runMillis(4000);
+        assertThat(figure("paced_shards")).isZero();
     }
 
     private void feed(String producer, int sequence) {
