@@ -6,9 +6,9 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import dev.shardlog.client.Submission.Part;
-import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.LastEntries.Last;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.UsedNames;

@@ -17,6 +17,7 @@ import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.ProducerEpoch;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.ReleaseNames;
 import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.runtime.Failure;
@@ -32,7 +33,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import dev.shardlog.protocol.ProducerId;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

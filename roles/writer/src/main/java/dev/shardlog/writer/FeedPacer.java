@@ -4,19 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Layout;
-import dev.shardlog.protocol.ProducerId;
-import dev.shardlog.cluster.Partition;
-import dev.shardlog.runtime.Trigger;
-import java.util.LinkedHashMap;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -158,10 +158,14 @@ final class FeedPacer {
             }
             Integer count = owned.get(partition.id());
             if (count != null) {
-                requireNonNull(surges.get(partition.id())).limit.update((double) count / partition.shards().size(), nowNs);
+                requireNonNull(surges.get(partition.id()))
+                        .limit
+                        .update((double) count / partition.shards().size(), nowNs);
             }
         }
-        surges.entrySet().removeIf(each -> !owned.containsKey(each.getKey()) && each.getValue().isEmpty());
+        surges.entrySet()
+                .removeIf(each ->
+                        !owned.containsKey(each.getKey()) && each.getValue().isEmpty());
         surging = surges.values().stream().anyMatch(surge -> surge.limit.isLimiting());
     }
 
@@ -181,7 +185,8 @@ final class FeedPacer {
             if (log != null && !state.layout().isEmpty() && !shard.pace.isIdle(log.tail())) {
                 // A pause of this node must not look like lag or silence of the replicas.
                 shard.pace.update(log.tail(), log.next(), loop.awakeNs());
-                limitedShards += shard.pace.isLimited() || (shard.surge != null && shard.surge.limit.isLimiting()) ? 1 : 0;
+                limitedShards +=
+                        shard.pace.isLimited() || (shard.surge != null && shard.surge.limit.isLimiting()) ? 1 : 0;
                 soon |= shard.pace.needsNews();
                 for (String indexer : state.layout().replicasOf(shard.number)) {
                     tailsByIndexer
@@ -220,7 +225,9 @@ final class FeedPacer {
             if (shard != null && tail != null) {
                 shard.pace.hear(indexer, progress, tail, nowNs);
                 if (shard.surge != null) {
-                    long delayNs = progress.applied() < tail ? shard.releases.ageNs(progress.applied(), nowNs) : nowNs - askedNs;
+                    long delayNs = progress.applied() < tail
+                            ? shard.releases.ageNs(progress.applied(), nowNs)
+                            : nowNs - askedNs;
                     delaysNs.merge(shard.surge, delayNs, Math::max);
                 }
             }

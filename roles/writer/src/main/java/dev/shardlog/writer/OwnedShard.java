@@ -40,7 +40,6 @@ final class OwnedShard {
     @Nullable
     SurgeQueue surge;
 
-
     long gainedNs;
 
     /** The last order seen for it. */

@@ -174,7 +174,8 @@ final class SurgeLimit {
         double silenceS = seconds(nowNs - takenNs);
         if (limiting) {
             usualRate *= ownedShare / share;
-        } else if (unguided || ownedShare > share
+        } else if (unguided
+                || ownedShare > share
                 || silenceS > LONGEST_SILENCE_S
                 || (silenceS > STALL_S && usualRate * STALL_S > share * FREE_BURST / 4)) {
             activeSeconds = 0;

@@ -3,8 +3,6 @@ package dev.shardlog.index.text;
 import dev.shardlog.runtime.Bytes;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,9 +90,13 @@ final class WordList {
     /** Sorts by the first keys, and then each run of long words that share one by their next keys. */
     private final class Sorting {
         private final RadixSort sort = new RadixSort(keys, values, count);
-        private final BytesRefBuilder text = new BytesRefBuilder();
-        private final IntsRefBuilder textStarts = new IntsRefBuilder();
-        private final IntsRefBuilder placeStarts = new IntsRefBuilder();
+
+        /** Lucene's builders grow by an eighth, which left a quarter of all the garbage of inverting. */
+        private byte[] text = new byte[Long.BYTES];
+
+        private int[] textStarts = new int[2];
+        private int[] placeStarts = new int[2];
+        private int terms;
         private byte[] term = new byte[Long.BYTES];
 
         /** Where the run ends whose words share so many keys. */
@@ -104,12 +106,10 @@ final class WordList {
 
         Sorted run() {
             sort.sort(0, count);
-            textStarts.append(0);
-            placeStarts.append(0);
             for (int from = 0; from < count; ) {
                 from = takeRun(from);
             }
-            return new Sorted(textStarts.length() - 1, text.bytes(), textStarts.ints(), values, placeStarts.ints());
+            return new Sorted(terms, text, textStarts, values, placeStarts);
         }
 
         /** Returns where to go on. */
@@ -127,10 +127,22 @@ final class WordList {
                 descend(from, to);
                 return from;
             }
-            text.append(term, 0, depth * KEY_BYTES + (byte) key);
-            textStarts.append(text.length());
-            placeStarts.append(to);
+            addTerm(depth * KEY_BYTES + (byte) key, to);
             return to;
+        }
+
+        private void addTerm(int length, int placesEnd) {
+            int start = textStarts[terms++];
+            if (start + length > text.length) {
+                text = Arrays.copyOf(text, start + start / 2 + length);
+            }
+            if (terms == textStarts.length) {
+                textStarts = Arrays.copyOf(textStarts, terms + terms / 2);
+                placeStarts = Arrays.copyOf(placeStarts, textStarts.length);
+            }
+            System.arraycopy(term, 0, text, start, length);
+            textStarts[terms] = start + length;
+            placeStarts[terms] = placesEnd;
         }
 
         private void descend(int from, int to) {
