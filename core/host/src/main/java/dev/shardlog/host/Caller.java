@@ -44,6 +44,7 @@ final class Caller extends Connection {
     private final ConnectionLimit.Seat seat;
     private final Queue<Outgoing> unsent = new ArrayDeque<>();
     private Standing standing = Standing.STRANGER;
+    private boolean far;
 
     Caller(
             EventLoop loop,
@@ -110,7 +111,7 @@ final class Caller extends Connection {
     }
 
     private void admit(Response response) {
-        boolean far = handshake.zone().differsFrom(response.zone());
+        far = handshake.zone().differsFrom(response.zone());
         try {
             Handshake.checkProtocol(response.protocol());
             if (response.node() && Tls.isAnonymous(channel())) {
@@ -152,20 +153,32 @@ final class Caller extends Connection {
             }
             asked.refuseWhatOnlyNodesMay();
         }
-        // A client's answers are small, and a stream toward it would more than double what it may hold here.
-        boolean compressible = standing == Standing.NODE && request instanceof Request.CarriesLog;
+        Class<Q> type = service.type();
+        countIfQuery(type, Integer.BYTES + frame.length());
         loop.when(
-                service.handler().answer(request, part -> reply(Frames.PART, call, part, compressible)),
-                answer -> reply(Frames.ANSWER, call, answer, compressible),
+                service.handler().answer(request, part -> reply(Frames.PART, call, part, type)),
+                answer -> reply(Frames.ANSWER, call, answer, type),
                 failure -> refuse(call, failure));
     }
 
-    private void reply(byte kind, long call, Object body, boolean compressible) {
+    private void countIfQuery(Class<?> request, int bytes) {
+        if (far && Request.ServesQuery.class.isAssignableFrom(request)) {
+            handshake.zone().countQuery(bytes);
+        }
+    }
+
+    private void reply(byte kind, long call, Object body, Class<?> request) {
         if (!channel().isActive()) {
             return;
         }
+        // A client's answers are small, and a stream toward it would more than double what it may hold here.
+        boolean compressible = standing == Standing.NODE && Request.CarriesLog.class.isAssignableFrom(request);
         try {
-            if (!offer(Frames.encode(kind, call, body), compressible)) {
+            ByteBuf frame = Frames.encode(kind, call, body);
+            int bytes = frame.readableBytes();
+            if (offer(frame, compressible)) {
+                countIfQuery(request, bytes);
+            } else {
                 refuse(call, Failure.unknown("the answer was dropped, because earlier ones are not being read"));
             }
         } catch (Failure tooLarge) {

@@ -2,7 +2,7 @@ package dev.shardlog.host;
 
 import java.util.function.LongSupplier;
 
-/** Keeps compression to about a quarter of a loop's time. Frames beyond it go plain, so a flood costs money and not waits. */
+/** Keeps compression under a third of a loop's time. Frames beyond it go plain, so a flood costs money and not waits. */
 final class CompressionBudget {
     static final long BYTES_PER_S = 64_000_000;
     static final long BURST_BYTES = 4 << 20;

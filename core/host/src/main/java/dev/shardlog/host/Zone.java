@@ -17,6 +17,7 @@ public final class Zone {
     private final long tag;
     private final LongAdder crossedBytes = new LongAdder();
     private final LongAdder plainBytes = new LongAdder();
+    private final LongAdder queryBytes = new LongAdder();
     private volatile boolean compressing = true;
 
     /** An empty name is no zone. */
@@ -54,6 +55,10 @@ public final class Zone {
         plainBytes.add(uncompressed);
     }
 
+    void countQuery(int bytes) {
+        queryBytes.add(bytes);
+    }
+
     /** The bytes of frames to and from callers in other zones, without the headers of TCP and TLS. */
     public long crossedBytes() {
         return crossedBytes.sum();
@@ -62,5 +67,10 @@ public final class Zone {
     /** What those bytes would be without compression. */
     public long plainBytes() {
         return plainBytes.sum();
+    }
+
+    /** The part of those bytes that gets and searches took. */
+    public long queryBytes() {
+        return queryBytes.sum();
     }
 }

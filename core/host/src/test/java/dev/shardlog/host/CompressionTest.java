@@ -38,6 +38,9 @@ class CompressionTest {
     @WireName("test.secret")
     record Secret(byte[] bytes) implements Request<byte[]> {}
 
+    @WireName("test.query")
+    record Query(byte[] bytes) implements Request<byte[]>, Request.ServesQuery {}
+
     private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     private final EventLoop loop = new EventLoop("test", fatal::add);
     private final Credentials listener = NODE.in("a");
@@ -48,6 +51,7 @@ class CompressionTest {
         SocketNetwork network = new SocketNetwork(loop, listener);
         network.serve(Log.class, log -> completedFuture(log.bytes()));
         network.serve(Secret.class, secret -> completedFuture(secret.bytes()));
+        network.serve(Query.class, query -> completedFuture(query.bytes()));
         return network.listen(new Address("127.0.0.1", 0));
     }
 
@@ -79,6 +83,16 @@ class CompressionTest {
         assertThat(shareSent(NODE.in("b"), new Secret(TEXT))).isEqualTo(1);
         assertThat(shareSent(NODE.in("a"), new Log(TEXT))).isNaN();
         assertThat(shareSent(Credentials.client("token"), new Log(TEXT))).isNaN();
+    }
+
+    @Test
+    void queriesBetweenZonesAreCountedApart() {
+        shareSent(NODE.in("b"), new Query(TEXT));
+        long crossed = listener.zone().crossedBytes();
+        shareSent(NODE.in("a"), new Query(TEXT));
+        shareSent(NODE.in("b"), new Log(TEXT));
+
+        assertThat(listener.zone().queryBytes()).isEqualTo(crossed).isGreaterThan(2L * TEXT.length);
     }
 
     @Test

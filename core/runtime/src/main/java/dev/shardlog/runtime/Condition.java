@@ -59,6 +59,9 @@ public record Condition(
     /** What those bytes would be without compression. */
     public static final String CROSS_ZONE_PLAIN_BYTES = "cross_zone_plain_bytes";
 
+    /** The part of those bytes that gets and searches took. */
+    public static final String CROSS_ZONE_QUERY_BYTES = "cross_zone_query_bytes";
+
     /** The longest that a metadata member waits before it judges a silent node down. */
     public static final String DOWN_AFTER_MILLIS = "down_after_millis";
 

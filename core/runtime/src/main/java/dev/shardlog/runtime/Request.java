@@ -12,6 +12,9 @@ public interface Request<R> {
      */
     interface CarriesLog {}
 
+    /** Marks the requests of gets and searches, whose bytes between zones are counted apart. */
+    interface ServesQuery {}
+
     /** Marks the requests that a client's token allows. All others need the nodes' secret. */
     interface FromClient {
         /** Whether the token needs the right to write. */

@@ -30,6 +30,7 @@ final class ProcessFigures {
     private long cpuMicros;
     private long crossedBytes;
     private long plainBytes;
+    private long queryBytes;
 
     private ProcessFigures(Loop loop, Metadata metadata, Presence presence, Node node) {
         this.metadata = metadata;
@@ -41,6 +42,7 @@ final class ProcessFigures {
             cpuMicros = system.getProcessCpuTime() / 1000;
             crossedBytes = credentials.zone().crossedBytes();
             plainBytes = credentials.zone().plainBytes();
+            queryBytes = credentials.zone().queryBytes();
             report(condition);
             node.probes().observe(metadata.state(), presence.name(), presence.incarnation(), condition);
         });
@@ -56,6 +58,7 @@ final class ProcessFigures {
         figures.put(Condition.CPU_MICROS, cpuMicros);
         figures.put(Condition.CROSS_ZONE_BYTES, crossedBytes);
         figures.put(Condition.CROSS_ZONE_PLAIN_BYTES, plainBytes);
+        figures.put(Condition.CROSS_ZONE_QUERY_BYTES, queryBytes);
         List<String> problems = new ArrayList<>(disk.problems());
         problems.addAll(keyring.problems());
         credentials.tls().expiry().ifPresent(end -> {

@@ -31,7 +31,8 @@ public final class IndexerMessages {
      */
     @Compact
     @WireName("indexer.get-document")
-    public record GetDocument(int shard, long tail, String index, String id) implements Request<Found> {}
+    public record GetDocument(int shard, long tail, String index, String id)
+            implements Request<Found>, Request.ServesQuery {}
 
     /** @param applied it reflects every write below this position */
     @Compact
@@ -105,7 +106,7 @@ public final class IndexerMessages {
     @Compact
     @WireName("indexer.survey-partitions")
     public record SurveyPartitions(List<Target> targets, Search search, Asker asker, boolean evenIfLagging)
-            implements Request<Surveyed> {}
+            implements Request<Surveyed>, Request.ServesQuery {}
 
     @Compact
     public record Surveyed(Statistics statistics, Load load) implements WithLoad {}
@@ -124,7 +125,7 @@ public final class IndexerMessages {
             boolean drafts,
             Asker asker,
             boolean evenIfLagging)
-            implements Request<Searched> {}
+            implements Request<Searched>, Request.ServesQuery {}
 
     /** @param lagMillis it reflects every write that was acknowledged this long before the search began */
     @Compact
@@ -134,7 +135,7 @@ public final class IndexerMessages {
     @Compact
     @WireName("indexer.look-up-words")
     public record LookUpWords(List<Target> targets, List<Lookup> lookups, Asker asker, boolean evenIfLagging)
-            implements Request<LookedUp> {}
+            implements Request<LookedUp>, Request.ServesQuery {}
 
     @Compact
     public record LookedUp(List<Words> words, long bytes) {}

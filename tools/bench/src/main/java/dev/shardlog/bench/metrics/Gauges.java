@@ -32,6 +32,7 @@ public final class Gauges {
     private final Counter gets = new Counter();
     private final Counter snapshotBytes = new Counter();
     private final Counter crossedBytes = new Counter();
+    private final Counter crossedQueryBytes = new Counter();
     private final Counter bytes = new Counter();
     private final Counter attempts = new Counter();
     private final Counter pacedEntries = new Counter();
@@ -89,6 +90,7 @@ public final class Gauges {
             puts.sample(askedS, putsAndLists);
             snapshotBytes.sample(askedS, figures(status.nodes(), "snapshot_bytes_uploaded"));
             crossedBytes.sample(askedS, figures(status.nodes(), Condition.CROSS_ZONE_BYTES));
+            crossedQueryBytes.sample(askedS, figures(status.nodes(), Condition.CROSS_ZONE_QUERY_BYTES));
             pacedEntries.sample(askedS, figures(status.nodes(), "paced_entries"));
             gets.sample(askedS, figures(status.nodes(), "object_gets"));
         });
@@ -170,6 +172,11 @@ public final class Gauges {
                 ? storage.plus(Bill.ofTraffic(
                         crossedBytes.between(fromS, toS) / spanS, puts(fromS, toS) / spanS, gets(fromS, toS) / spanS))
                 : storage;
+    }
+
+    /** The part of the bill's transfer that gets and searches caused. */
+    Bill billOfQueries(double fromS, double toS) {
+        return Bill.ofTraffic(stage.part().leads() ? crossedQueryBytes.between(fromS, toS) / (toS - fromS) : 0, 0, 0);
     }
 
     Figure attemptsPerWrite(double fromS, double toS) {

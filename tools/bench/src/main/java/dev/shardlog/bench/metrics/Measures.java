@@ -124,6 +124,9 @@ public record Measures(
         }
         Bill bill = bill(0, loadS);
         all.put(Metric.MONTHLY_DOLLARS.label() + ".transfer", new Total(bill.transfer()));
+        all.put(
+                Metric.MONTHLY_DOLLARS.label() + ".transfer.queries",
+                new Total(gauges.billOfQueries(0, loadS).transfer()));
         all.put(Metric.MONTHLY_DOLLARS.label() + ".requests", new Total(bill.requests()));
         all.put(Metric.MONTHLY_DOLLARS.label() + ".storage", new Total(bill.storage()));
         queries.waitsByKind()
