@@ -167,7 +167,6 @@ class MetadataOutageTest {
     }
 
     @Test
-    @KnownBug(id = "hang-7", failsWith = "a write of known fields")
     void anAppendWithANewFieldHoldsUpNoOtherIndex() {
         Scene shop = shop();
         Http http = shopWithoutMetadata(shop);

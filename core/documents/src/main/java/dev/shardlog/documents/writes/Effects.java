@@ -1,5 +1,6 @@
 package dev.shardlog.documents.writes;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
@@ -147,20 +148,44 @@ public final class Effects {
         /** Null, with nothing of it applied, if the write has to wait for the metadata. */
         public @Nullable Outcome apply(LogRecord record) throws IOException {
             notes.advance(record.runningMicros());
+            return apply(record, null);
+        }
+
+        /**
+         * Applies a write before its turn, which needs all earlier writes to its document applied, and its shard far from full. Null
+         * also if the write depends on more than its document. No note is swept, since a write that waits may need it.
+         *
+         * @param later takes its rejection, if any, which has to be given to {@link #finish}
+         */
+        public @Nullable Outcome applyEarly(LogRecord record, Consumer<Rejection> later) throws IOException {
+            notes.expectDeletions(record.runningMicros());
+            return record.write().op() == Op.DROP || record.rules() == LogRecord.FIRST_RULES ? null : apply(record, later);
+        }
+
+        /** Call in the turn of a write that was {@linkplain #applyEarly applied early}. */
+        public void finish(LogRecord record, @Nullable Rejection rejection) throws IOException {
+            notes.advance(record.runningMicros());
+            notes.expectDeletions(record.runningMicros());
+            if (rejection != null) {
+                notes.rejections().add(record.position(), rejection.index(), record.write().id(), rejection.reason());
+            }
+        }
+
+        private @Nullable Outcome apply(LogRecord record, @Nullable Consumer<Rejection> later) throws IOException {
             Turn turn;
             try {
                 turn = Turn.of(record);
             } catch (Failure malformed) {
-                return noted(new Turn(record, null), record.write().index(), rejected(malformed));
+                return noted(new Turn(record, null), record.write().index(), rejected(malformed), later);
             }
             String scope = notes.scopeOf(record.write().index());
             String flaw = Flaws.of(record.write(), scope != null);
             if (scope == null || flaw != null) {
                 return noted(
-                        turn, record.write().index(), Outcome.refused(Outcome.Kind.REJECTED, String.valueOf(flaw)));
+                        turn, record.write().index(), Outcome.refused(Outcome.Kind.REJECTED, String.valueOf(flaw)), later);
             }
             Outcome outcome = decide(turn, scope);
-            return outcome == null ? null : noted(turn, scope, outcome);
+            return outcome == null ? null : noted(turn, scope, outcome, later);
         }
 
         /** Whether the next write is to a deleted index whose mapping has gone, so that what it once did cannot be told. */
@@ -190,7 +215,7 @@ public final class Effects {
         }
 
         /** A write with conditions has a sender who hears its outcome. Any other was acknowledged. */
-        private Outcome noted(Turn turn, String scope, Outcome outcome) throws IOException {
+        private Outcome noted(Turn turn, String scope, Outcome outcome, @Nullable Consumer<Rejection> later) throws IOException {
             if (turn.has(Conditions.KEYED)) {
                 notes.rememberOutcome(turn.record(), outcome);
             }
@@ -200,8 +225,12 @@ public final class Effects {
             if (turn.conditions() == null
                     && outcome.isRefusal()
                     && turn.write().op().isForDocument()) {
-                notes.rejections()
-                        .add(turn.record().position(), scope, turn.write().id(), outcome.reason());
+                long position = turn.record().position();
+                if (later == null) {
+                    notes.rejections().add(position, scope, turn.write().id(), outcome.reason());
+                } else {
+                    later.accept(new Rejection(notes.shard(), position, scope, turn.write().id(), outcome.reason()));
+                }
             }
             return outcome;
         }

@@ -126,6 +126,11 @@ public final class Notes {
         }
     }
 
+    /** Call before a write is applied out of turn, and in its turn. Writes then do not come in the order of their times. */
+    void expectDeletions(long nowMicros) {
+        deletionsUntilMicros = nowMicros + DELETION_MICROS;
+    }
+
     /** The scope that a write to this name belongs to, at the shard's present position. Null if the name is invalid. */
     public @Nullable String scopeOf(String name) throws IOException {
         String scope = scopes.get(name);
@@ -170,7 +175,7 @@ public final class Notes {
     }
 
     public void rememberDeletion(String scope, String id, long version, long nowMicros) throws IOException {
-        deletionsUntilMicros = nowMicros + DELETION_MICROS;
+        expectDeletions(nowMicros);
         putUntil("deleted/" + scope + "/" + id, version, deletionsUntilMicros, Outcome.NO_DETAIL);
     }
 

@@ -243,7 +243,11 @@ final class DocumentTable implements Documents {
 
     @Override
     public boolean isFull(int shard) {
-        return countOf(shard)[0] >= mostInShard;
+        return roomIn(shard) <= 0;
+    }
+
+    long roomIn(int shard) {
+        return mostInShard - count(shard);
     }
 
     /** Offers some of a segment's next documents, and returns how many. */

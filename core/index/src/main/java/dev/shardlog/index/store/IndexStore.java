@@ -280,21 +280,26 @@ public final class IndexStore {
         if (installing() == 0) {
             pending.recount();
         }
-        long[] whole = new long[applied.length];
-        long documents = 0;
-        for (int slot = 0; slot < applied.length; slot++) {
-            int shard = options.shards().get(slot);
-            whole[slot] = Math.min(applied[slot], pending.firstUnshown(shard));
-            documents += table.count(shard);
-        }
-        searchable = whole;
+        searchable = shownBelow(applied);
         if (!setAside.equals(shown.setAside())) {
             setAside = Set.copyOf(shown.setAside());
         }
         tally = new Tally(
                 applied.clone(),
-                documents,
+                options.shards().stream().mapToLong(table::count).sum(),
                 segments.stream().mapToLong(StoredSegment::bytes).sum());
+    }
+
+    /** These positions, or where it is lower, that of the shard's first write whose text is pending. */
+    public long[] shownBelow(long[] applied) {
+        long[] whole = new long[applied.length];
+        Arrays.setAll(whole, slot -> Math.min(applied[slot], pending.firstUnshown(options.shards().get(slot))));
+        return whole;
+    }
+
+    /** How many more documents a shard can hold. */
+    public long roomIn(int shard) {
+        return table.roomIn(shard);
     }
 
     /** The newest view, which the caller must close. Any thread may call. */

@@ -1,5 +1,7 @@
 package dev.shardlog.indexer.apply;
 
+import dev.shardlog.indexer.segments.Frontier;
+import java.util.Arrays;
 import dev.shardlog.cluster.ChangeFeed;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -19,7 +21,6 @@ import dev.shardlog.index.store.ShardDigest;
 import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.protocol.LogRecord;
-import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.messages.ChangeMessages;
 import dev.shardlog.query.messages.IndexerMessages;
@@ -73,6 +74,7 @@ public final class Applier {
      */
     public record Standing(
             long[] searchable,
+            Frontier frontier,
             long pendingBytes,
             long unfrozenBytes,
             long changedBytes,
@@ -106,6 +108,7 @@ public final class Applier {
     private final long[] positions;
     private final List<Notes> notes;
     private final List<AppliedEpochs> openedEpochs = new ArrayList<>();
+    private final Overtaking overtaking = new Overtaking();
 
     /** By slot, the decoded slices in the middle of which a round has ended. */
     private final Map<Integer, Decoded> unfinished = new HashMap<>();
@@ -115,8 +118,8 @@ public final class Applier {
 
     private long turns;
     private long readBeforeRound;
-    private long outcomeBytes;
-    private String lastFailure = "";
+    private RoundOutcomes outcomes = new RoundOutcomes();
+    private boolean overtakes;
 
     /** Null while the {@link ChangeFeed} is off. */
     private volatile @Nullable RecentChanges changes;
@@ -163,6 +166,13 @@ public final class Applier {
         }
     }
 
+    private void requireAtPositions() throws IOException {
+        requireWhole();
+        if (overtaking.hasSkipped()) {
+            throw Failure.retryable("some writes of partition " + partition.id() + " wait for the metadata");
+        }
+    }
+
     /** Applies as much as the mappings in {@code state} and the store's memory allow, and installs some documents. */
     public Progress apply(ClusterState state, List<Work> works, boolean proposes) throws IOException {
         return apply(state, new Round(works), proposes);
@@ -178,24 +188,22 @@ public final class Applier {
         if (ChangeFeed.isOn(state) != (changes != null)) {
             changes = changes == null ? new RecentChanges(store.documents(), mostChangeBytes) : null;
         }
-        int writes = 0;
         waiting = false;
-        lastFailure = "";
-        List<RecentOutcomes.Run> runs = new ArrayList<>();
+        outcomes = new RoundOutcomes();
         List<Integer> unreadable = new ArrayList<>();
-        int failed = 0;
         readBeforeRound = store.readBytes();
-        outcomeBytes = 0;
         round.begin(positions, lastTurns);
         Map<Integer, List<LogRecord>> small = prefetchSmall(round.works());
         for (Work work = round.next(); work != null && !isOver(); work = round.next()) {
             lastTurns[work.slot()] = ++turns;
             if (work.slice().isGap() && work.slice().next() <= work.stopAt()) {
+                if (frontierOf(work.slot()) > positions[work.slot()]) {
+                    throw new IOException("the log may have lost writes that were applied before their turn");
+                }
                 effects.of(notes.get(work.slot())).crossGap(work.slice().next());
                 positions[work.slot()] = work.slice().next();
                 store.restsOn(state.version());
             }
-            RecentOutcomes.Run run = new RecentOutcomes.Run(work.slot(), positions[work.slot()], new ArrayList<>());
             Decoded known = unfinished.remove(work.slot());
             List<LogRecord> records = small.get(work.slot());
             boolean prefetched = records != null;
@@ -212,23 +220,22 @@ public final class Applier {
                 unreadable.add(work.slot());
                 continue;
             }
-            failed += apply(
-                    effects.of(notes.get(work.slot())), round, work, records, prefetched, proposes, run.outcomes());
-            if ((isSpent() || round.hasUsedQuota())
-                    && positions[work.slot()] < work.slice().next()) {
+            long before = positions[work.slot()];
+            long next = apply(effects.of(notes.get(work.slot())), round, work, records, prefetched, proposes);
+            if ((isSpent() || round.hasUsedQuota()) && next < work.slice().next()) {
                 boolean keeps = keptRecords() == 0 || keptRecords() + records.size() <= MOST_KEPT_RECORDS;
                 unfinished.put(work.slot(), new Decoded(work.slice(), keeps ? records : List.of()));
             }
-            if (!run.outcomes().isEmpty()) {
-                notes.get(work.slot()).noteEpoch(work.slice().epoch(), run.from());
-                store.restsOn(state.version());
-                runs.add(run);
-                writes += run.outcomes().size();
+            if (positions[work.slot()] > before) {
+                notes.get(work.slot()).noteEpoch(work.slice().epoch(), before);
             }
         }
-        Standing standing = show(round, 1 + writes / WRITES_PER_SLICE);
+        if (outcomes.writes > 0) {
+            store.restsOn(state.version());
+        }
+        Standing standing = show(round, 1 + outcomes.writes / WRITES_PER_SLICE);
         return new Progress(
-                positions.clone(), standing, waiting, effects.proposal(), unreadable, runs, failed, lastFailure);
+                positions.clone(), standing, waiting, effects.proposal(), unreadable, outcomes.runs, outcomes.failed, outcomes.lastFailure);
     }
 
     /** Decodes the small slices, by slot, and prefetches their documents together, since each has too few to gain by that. */
@@ -281,8 +288,24 @@ public final class Applier {
         return this;
     }
 
+    /** Sets whether the next rounds {@linkplain Overtaking overtake}. Their slices then go on from the frontier. */
+    public Applier overtaking(boolean allowed) {
+        overtakes = allowed;
+        return this;
+    }
+
+    private long frontierOf(int slot) {
+        return overtaking.frontier(slot, positions[slot]);
+    }
+
+    private Frontier frontier() {
+        long[] reached = new long[positions.length];
+        Arrays.setAll(reached, this::frontierOf);
+        return new Frontier(reached, store.shownBelow(reached), overtaking.skippedIndexes(), overtaking.bytes());
+    }
+
     private boolean isSpent() {
-        return store.readBytes() - readBeforeRound + outcomeBytes >= ROUND_BYTES;
+        return store.readBytes() - readBeforeRound + outcomes.detailBytes >= ROUND_BYTES;
     }
 
     private boolean isOver() {
@@ -311,6 +334,7 @@ public final class Applier {
         int left = store.installing();
         return new Standing(
                 store.searchable(),
+                frontier(),
                 store.pendingBytes(),
                 store.unfrozenBytes(),
                 store.changedBytes(),
@@ -329,69 +353,89 @@ public final class Applier {
         });
     }
 
-    private int apply(
-            Effects.ShardEffects effects,
-            Round round,
-            Work work,
-            List<LogRecord> records,
-            boolean prefetched,
-            boolean proposes,
-            List<Outcome> outcomes)
+    /** Returns the position of the first record that it has not dealt with. */
+    private long apply(
+            Effects.ShardEffects effects, Round round, Work work, List<LogRecord> records, boolean prefetched, boolean proposes)
             throws IOException {
         int slot = work.slot();
-        int shard = partition.shards().get(slot);
-        RecentChanges recent = changes;
-        int failed = 0;
+        long from = overtakes ? frontierOf(slot) : positions[slot];
+        long next = from;
         for (int i = 0; i < records.size(); i++) {
             LogRecord record = records.get(i);
-            if (record.position() < positions[slot]) {
+            if (record.position() < next) {
                 continue;
             }
             if (record.position() >= work.stopAt() || isOver() || round.hasUsedQuota()) {
                 break;
             }
-            Invariants.require(record.position() == positions[slot], "a shard is applied without gaps");
-            if (!prefetched && outcomes.size() % PREFETCHED_IN_SLICE == 0) {
+            Invariants.require(record.position() == next, "a shard is applied without gaps");
+            if (!prefetched && (next - from) % PREFETCHED_IN_SLICE == 0) {
                 store.prefetch(keysOf(slot, records.subList(i, Math.min(records.size(), i + PREFETCHED_IN_SLICE))));
             }
-            Outcome outcome =
-                    recent == null ? effects.apply(record) : recent.apply(effects, notes.get(slot), shard, record);
-            if (outcome == null) {
+            if (!(next == positions[slot] && applyInTurn(effects, slot, record)) && !overtake(effects, slot, record)) {
                 waiting = true;
                 if (proposes) {
-                    effects.plan(records.subList(i, records.size()));
+                    effects.plan(records.subList(i, records.size()).stream()
+                            .filter(later -> !overtaking.wasEarly(slot, later))
+                            .toList());
                 }
                 break;
             }
-            // A write with conditions has a sender who hears of its failure, and a claim is not for indexers.
-            if (outcome.kind() != Outcome.Kind.ACCEPTED
-                    && record.write().conditions().length == 0
-                    && record.write().op() != Op.CLAIM) {
-                failed++;
-                lastFailure = "shard " + shard + ", position " + record.position() + ": " + outcome.reason();
-            }
-            outcomes.add(outcome);
-            outcomeBytes += outcome.detail().length;
-            positions[slot]++;
+            next++;
             if (round.noteWrite(slot)) {
                 answerGet(round);
             }
         }
-        return failed;
+        return next;
+    }
+
+    /** False if the write has to wait for the metadata. */
+    private boolean applyInTurn(Effects.ShardEffects effects, int slot, LogRecord record) throws IOException {
+        if (overtaking.wasEarly(slot, record)) {
+            overtaking.finish(slot, effects, record);
+        } else {
+            int shard = partition.shards().get(slot);
+            RecentChanges recent = changes;
+            Outcome outcome =
+                    recent == null ? effects.apply(record) : recent.apply(effects, notes.get(slot), shard, record);
+            if (outcome == null) {
+                return false;
+            }
+            outcomes.add(slot, shard, record, outcome);
+        }
+        overtaking.notePosition(slot, ++positions[slot]);
+        return true;
+    }
+
+    /** False if the frontier cannot pass the write. */
+    private boolean overtake(Effects.ShardEffects effects, int slot, LogRecord record) throws IOException {
+        int shard = partition.shards().get(slot);
+        if (!overtakes || !overtaking.mayAdvance(slot, store.roomIn(shard))) {
+            return false;
+        }
+        Outcome outcome = overtaking.advance(slot, effects, record);
+        if (outcome != null) {
+            outcomes.add(slot, shard, record, outcome);
+        }
+        return true;
     }
 
     /** Reads a document of a scope, if that is what its name stands for at the shard's present position. */
     public IndexerMessages.Found get(ClusterState state, int slot, String scope, String id) throws IOException {
         requireWhole();
-        return !scope.equals(notes.get(slot).scopeOf(Names.nameOf(scope)))
-                ? new IndexerMessages.Found(false, null, positions[slot])
-                : new IndexerMessages.Found(
-                        mappings.find(state, scope) != null, store.documents().find(scope, id), positions[slot]);
+        String name = Names.nameOf(scope);
+        if (!scope.equals(notes.get(slot).scopeOf(name))) {
+            return new IndexerMessages.Found(false, null, positions[slot]);
+        }
+        boolean exists = mappings.find(state, scope) != null;
+        boolean isHeld = exists ? overtaking.holdsBack(slot, name, id) : overtaking.skippedIndexes().contains(name);
+        return new IndexerMessages.Found(exists, store.documents().find(scope, id), isHeld ? positions[slot] : frontierOf(slot));
     }
 
-    /** Sets how much it keeps for the feed of changes. Call before the first round. */
-    public void limitChanges(long bytes) {
-        mostChangeBytes = bytes;
+    /** Sets how much it keeps for the feed of changes, and of skipped writes. Call before the first round. */
+    public void limitMemory(long changeBytes, long skippedBytes) {
+        mostChangeBytes = changeBytes;
+        overtaking.limit(skippedBytes);
     }
 
     /** Any thread may call. */
@@ -411,7 +455,7 @@ public final class Applier {
 
     /** Captures an index as it is now, for reading on another worker. */
     public Scan scan(String scope) throws IOException {
-        requireWhole();
+        requireAtPositions();
         for (Notes each : notes) {
             if (!scope.equals(each.scopeOf(Names.nameOf(scope)))) {
                 throw Failure.retryable("[" + Names.nameOf(scope) + "] is being deleted");
@@ -448,6 +492,7 @@ public final class Applier {
 
     /** Captures all that has been applied. The result writes it as a checkpoint, on another worker. */
     public Callable<IndexStore.Pin> capture() throws IOException {
+        requireAtPositions();
         return whole(() -> {
             for (Notes each : notes) {
                 each.save();
@@ -458,7 +503,7 @@ public final class Applier {
 
     /** Captures a shard as it is now, for hashing on another worker. */
     public ShardDigest capture(int slot) throws IOException {
-        requireWhole();
+        requireAtPositions();
         return store.digest(partition.shards().get(slot));
     }
 }

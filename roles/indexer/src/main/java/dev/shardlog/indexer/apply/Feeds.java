@@ -33,6 +33,9 @@ public final class Feeds {
         /** Whether the log has answered its latest read with records, even if they found no room. */
         boolean answered;
 
+        /** Counts its reads. Only the answer to the latest is used. */
+        long reading;
+
         long stopAt = Long.MAX_VALUE;
         Loop.Timer holdEnd = () -> {};
 
@@ -78,16 +81,22 @@ public final class Feeds {
                 .toList();
     }
 
-    /** Fills an empty slot. */
+    /** Fills a slot from a position on, in place of what it has or has asked for. */
     public void read(int slot, long from) {
         if (closed) {
             return;
         }
         Feed feed = feeds.get(slot);
         feed.empty();
+        feed.parked = false;
+        long reading = ++feed.reading;
         loop.when(
                 oversized.read(() -> ask(slot, from), this::excessOf),
                 held -> {
+                    if (reading != feed.reading) {
+                        held.grant().release();
+                        return;
+                    }
                     feed.room = held.grant();
                     if (held.value().next() > from) {
                         feed.inHand = new Preview(held.value());
@@ -100,7 +109,11 @@ public final class Feeds {
                     if (failure.kind() == Failure.Kind.GONE) {
                         onGone.accept(failure);
                     } else {
-                        loop.schedule(RETRY_PAUSE, () -> read(slot, from));
+                        loop.schedule(RETRY_PAUSE, () -> {
+                            if (reading == feed.reading) {
+                                read(slot, from);
+                            }
+                        });
                     }
                 });
     }
@@ -138,7 +151,6 @@ public final class Feeds {
             } else if (feed.inHand != null) {
                 works.add(new Applier.Work(slot, feed.inHand.slice(), stopAt));
             } else if (feed.parked) {
-                feed.parked = false;
                 read(slot, applied[slot]);
             }
         }
@@ -165,10 +177,10 @@ public final class Feeds {
     }
 
     /** Replaces the slices that are used up or unreadable. */
-    public void advance(List<Applier.Work> works, Applier.Progress progress) {
+    public void advance(List<Applier.Work> works, long[] next, List<Integer> unreadable) {
         for (Applier.Work work : works) {
-            long position = progress.positions()[work.slot()];
-            if (position >= work.slice().next() || progress.unreadable().contains(work.slot())) {
+            long position = next[work.slot()];
+            if (position >= work.slice().next() || unreadable.contains(work.slot())) {
                 read(work.slot(), position);
             }
         }

@@ -36,7 +36,7 @@ public final class Get {
         return Preview.leaveAlone(unapplied, id, position, tail);
     }
 
-    /** Call once the tail has been applied. */
+    /** The answer says how far the writes to its document have been applied. */
     Found read() throws IOException {
         return found != null ? found : reader.get();
     }

@@ -1,5 +1,9 @@
 package dev.shardlog.indexer.apply;
 
+import dev.shardlog.indexer.segments.Frontier;
+import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.query.messages.IndexerMessages.Found;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -24,6 +28,7 @@ public final class WaitingGets {
     private final Waiters waiters;
     private final Feeds feeds;
     private final IntToLongFunction applied;
+    private final Supplier<Frontier> frontier;
     private final Function<Callable<Found>, CompletableFuture<Found>> worker;
 
     /** Those for which the log is being read. */
@@ -38,11 +43,13 @@ public final class WaitingGets {
             Waiters waiters,
             Feeds feeds,
             IntToLongFunction applied,
+            Supplier<Frontier> frontier,
             Function<Callable<Found>, CompletableFuture<Found>> worker) {
         this.loop = loop;
         this.waiters = waiters;
         this.feeds = feeds;
         this.applied = applied;
+        this.frontier = frontier;
         this.worker = worker;
     }
 
@@ -61,11 +68,18 @@ public final class WaitingGets {
             offered.remove(get);
         });
         loop.when(
-                waiters.until(() -> result.isDone() || applied.applyAsLong(slot) >= tail)
-                        .thenCompose(reached -> result.isDone() ? result : worker.apply(get::read)),
+                readOnce(() -> frontier.get().applied()[slot] >= tail, get, result)
+                        .thenCompose(found -> found.applied() >= tail
+                                ? completedFuture(found)
+                                : readOnce(() -> applied.applyAsLong(slot) >= tail, get, result)),
                 result::complete,
                 result::completeExceptionally);
         return result;
+    }
+
+    private CompletableFuture<Found> readOnce(BooleanSupplier reached, Get get, CompletableFuture<Found> early) {
+        return waiters.until(() -> early.isDone() || reached.getAsBoolean())
+                .thenCompose(done -> early.isDone() ? early : worker.apply(get::read));
     }
 
     /** Call when more of the log has been read, or applied. */

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.apply;
 
+import dev.shardlog.indexer.segments.Frontier;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.writes.Outcome;
@@ -51,19 +52,22 @@ public final class WantedOutcomes {
     }
 
     /** Whether it is time to {@link #take} some. */
-    public boolean isDue(long[] applied) {
+    public boolean isDue(long[] applied, Frontier frontier, RecentOutcomes outcomes) {
         return Positions.reach(applied, floors)
-                || (room.takesEarly() && IntStream.range(0, found.length).anyMatch(place -> isNew(place, applied)));
+                || ((room.takesEarly() || Positions.reach(frontier.applied(), floors))
+                        && IntStream.range(0, found.length).anyMatch(place -> found[place] == null && positions[place] < frontier.applied()[slots[place]]
+                                && isApplied(place, applied, outcomes)));
     }
 
-    private boolean isNew(int place, long[] applied) {
-        return found[place] == null && positions[place] < applied[slots[place]];
+    /** A write that has overtaken others is known only by its outcome. */
+    private boolean isApplied(int place, long[] applied, RecentOutcomes outcomes) {
+        return positions[place] < applied[slots[place]] || outcomes.at(slots[place], positions[place]).isKnown();
     }
 
     /** Takes those that have been applied. It leaves what is no work for the loop to {@link #finishSome} and {@link #filterSome}. */
     public void take(long[] applied, RecentOutcomes outcomes) {
         for (int place = 0; place < found.length; place++) {
-            if (isNew(place, applied)) {
+            if (found[place] == null && isApplied(place, applied, outcomes)) {
                 Outcome recent = outcomes.at(slots[place], positions[place]);
                 if (!recent.isKnown()
                         || (room.takesSources() && outcomes.mayLackSource(slots[place], positions[place]))

@@ -102,7 +102,7 @@ public final class UnbrokenLog implements LogSource {
             }
             NavigableMap<Integer, Long> reach = reachOf(shard);
             if (slice.epoch() > 0) {
-                reach.put(slice.epoch(), slice.next());
+                reach.merge(slice.epoch(), slice.next(), Math::max);
             }
             if (reach.size() > EPOCHS_KEPT) {
                 reach.pollFirstEntry();

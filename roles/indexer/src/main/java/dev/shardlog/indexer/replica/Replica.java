@@ -1,5 +1,8 @@
 package dev.shardlog.indexer.replica;
 
+import java.util.Set;
+import java.util.stream.IntStream;
+import dev.shardlog.indexer.segments.Frontier;
 import static dev.shardlog.indexer.replica.FileGuard.done;
 
 import dev.shardlog.cluster.ClusterState;
@@ -85,6 +88,8 @@ public final class Replica implements LocalCopy {
     private long[] applied;
     private long[] searchable;
     private long[] committed;
+    private Frontier frontier;
+    private boolean overtakes;
     private boolean applying;
     private boolean full;
 
@@ -110,12 +115,13 @@ public final class Replica implements LocalCopy {
         this.workers = workers;
         this.store = store;
         this.applier = applier;
-        applier.limitChanges(bufferBytes / 2);
+        applier.limitMemory(bufferBytes / 2, bufferBytes / 2);
         this.ending = ending;
         this.guard = new FileGuard(store, trouble -> around.loop().execute(() -> end(trouble.toString(), false)));
         this.applied = store.positions();
         this.searchable = store.searchable();
         this.committed = applied;
+        this.frontier = new Frontier(applied, searchable, Set.of(), 0);
         this.bufferBytes = bufferBytes;
         this.duties = new Duties(false, false, false, false, 0, 1, applied);
         this.waiters = new Waiters(loop, around.name());
@@ -134,7 +140,7 @@ public final class Replica implements LocalCopy {
                 bufferBytes / 2,
                 this::applyInTime,
                 gone -> end(gone.getMessage(), true));
-        this.gets = new WaitingGets(loop, waiters, feeds, slot -> applied[slot], read -> run(workers.apply(), read));
+        this.gets = new WaitingGets(loop, waiters, feeds, slot -> applied[slot], this::frontier, read -> run(workers.apply(), read));
         this.digests = new DigestReader(around, this, workers.apply(), applier, feeds, waiters);
         this.indexing = new Indexing(around.exchange(), this, around.tuning().refreshPeriod());
         for (int slot = 0; slot < applied.length; slot++) {
@@ -144,11 +150,11 @@ public final class Replica implements LocalCopy {
     }
 
     public void tick() {
-        lag.watch(applied, feeds::awaitsLog, this::takesWrites);
+        lag.watch(unread(), feeds::awaitsLog, this::takesWrites);
         lag.update(searchable);
         waiters.check(closed);
         jobs.planMerges();
-        if (shortOfHeap) {
+        if (shortOfHeap || overtakes != proposals.isStalled()) {
             applySoon.request();
         }
         if (!closed && store.hasUnusedFiles()) {
@@ -169,14 +175,30 @@ public final class Replica implements LocalCopy {
         }
     }
 
+    /** Where the next round goes on. */
+    private long[] unread() {
+        return overtakes ? frontier.applied() : applied;
+    }
+
+    /** Overtakes while the metadata does not answer, and then goes back for what was skipped. */
+    private void chooseOrder() {
+        if (overtakes != proposals.isStalled()) {
+            overtakes = !overtakes;
+            IntStream.range(0, applied.length)
+                    .filter(slot -> applied[slot] < frontier.applied()[slot])
+                    .forEach(slot -> feeds.read(slot, unread()[slot]));
+        }
+    }
+
     private void apply() {
         gets.update();
         if (closed || applying) {
             return;
         }
+        chooseOrder();
         shortOfHeap = memory.isFull();
         List<Applier.Work> works =
-                full || shortOfHeap ? List.of() : feeds.work(applied, isFull() ? duties.reach() : null);
+                full || shortOfHeap ? List.of() : feeds.work(unread(), isFull() ? duties.reach() : null);
         if (works.isEmpty() && !installing) {
             return;
         }
@@ -186,21 +208,24 @@ public final class Replica implements LocalCopy {
         ClusterState state = around.metadata().state();
         boolean proposes = !proposals.isUnderWay();
         long mostPending = Math.min(isFull() ? Long.MAX_VALUE : mostPendingBytes(), memory.mostPendingBytes());
+        boolean outOfTurn = overtakes;
         Round round = gets.beginRound(works);
-        step(workers.apply(), () -> applier.limitPending(mostPending).apply(state, round, proposes), progress -> {
+        step(workers.apply(), () -> applier.limitPending(mostPending).overtaking(outOfTurn).apply(state, round, proposes), progress -> {
             gets.endRound();
             applying = false;
-            boolean moved = !Arrays.equals(applied, progress.positions());
+            long[] before = unread();
             applied = progress.positions();
             Applier.Standing standing = progress.standing();
             searchable = standing.searchable();
+            frontier = standing.frontier();
+            boolean moved = !Arrays.equals(before, unread());
             full = standing.full();
             pendingBytes = standing.pendingBytes();
             installing |= standing.installing();
             failed.add(progress);
             outcomes.add(progress.outcomes());
-            memory.update(standing, feeds.bytesInHand() + outcomes.bytes() + applier.changeBytes());
-            feeds.advance(works, progress);
+            memory.update(standing, feeds.bytesInHand() + outcomes.bytes() + applier.changeBytes() + frontier.bytes());
+            feeds.advance(works, unread(), progress.unreadable());
             waiters.check(false);
             if (standing.installed()) {
                 lag.update(searchable);
@@ -208,13 +233,13 @@ public final class Replica implements LocalCopy {
             indexing.update();
             jobs.update(standing);
             if (progress.proposal() != null) {
-                proposals.commit(progress.proposal());
+                proposals.commit(progress.proposal(), state.version());
             }
             // Shards that wait for a mapping are tried again when it is settled, or when others have work.
             if (moved || installing || !progress.waiting() || !proposals.isUnderWay()) {
                 applyInTime();
             }
-            if (installing || works.stream().anyMatch(work -> work.isUnfinishedAt(applied))) {
+            if (installing || works.stream().anyMatch(work -> work.isUnfinishedAt(unread()))) {
                 applySoon.hurry();
             }
         });
@@ -240,7 +265,7 @@ public final class Replica implements LocalCopy {
         boolean wasFull = isFull();
         duties = next;
         jobs.assign(next);
-        if (wasFull && (!isFull() || !Positions.reach(applied, next.reach()))) {
+        if (wasFull && (!isFull() || !Positions.reach(unread(), next.reach()))) {
             applySoon.request();
         }
     }
@@ -325,23 +350,7 @@ public final class Replica implements LocalCopy {
         WantedOutcomes wanted = new WantedOutcomes(slots, positions, filters, room, applied.length);
         feeds.hurry(applied, wanted.floors);
         applySoon.hurry();
-        CompletableFuture<List<Outcome>> result = new CompletableFuture<>();
-        collect(wanted, result);
-        return result;
-    }
-
-    /** In steps, so that writes and gets go on meanwhile. */
-    private void collect(WantedOutcomes wanted, CompletableFuture<List<Outcome>> result) {
-        if (wanted.isWhole()) {
-            result.complete(wanted.all());
-            return;
-        }
-        CompletableFuture<?> step = wanted.hasUnfiltered()
-                ? wanted.filterSome()
-                : wanted.hasUnfinished()
-                        ? run(workers.apply(), () -> wanted.finishSome(applier))
-                        : waiters.until(() -> wanted.isDue(applied)).thenRun(() -> wanted.take(applied, outcomes));
-        loop.when(step, done -> collect(wanted, result), result::completeExceptionally);
+        return new OutcomeReader(loop, this, workers.apply(), applier, outcomes, waiters).collect(wanted);
     }
 
     /** Runs a task on the apply worker, once every write below these positions has been applied. */
@@ -370,6 +379,18 @@ public final class Replica implements LocalCopy {
     public CompletableFuture<Done> awaitSearchable(long[] floors) {
         indexing.hurry(floors);
         return waiters.until(() -> Positions.reach(searchable, floors));
+    }
+
+    /** The same for the writes to some indexes, which need not wait for the new fields of others. */
+    public CompletableFuture<Done> awaitSearchable(long[] floors, List<String> indexes) {
+        indexing.hurry(floors);
+        return waiters.until(() -> Positions.reach(
+                Collections.disjoint(frontier.skippedIndexes(), indexes) ? frontier.searchable() : searchable, floors));
+    }
+
+    @Override
+    public Frontier frontier() {
+        return frontier;
     }
 
     public DigestReader digests() {
@@ -437,6 +458,7 @@ public final class Replica implements LocalCopy {
         jobs.close();
         memory.close();
         feeds.close();
+        proposals.close();
         waiters.check(true);
         return workers.apply()
                 .run(done(store::close))

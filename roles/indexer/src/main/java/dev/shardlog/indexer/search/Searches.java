@@ -134,7 +134,7 @@ public final class Searches {
                         asked.targets(),
                         () -> replicas.get()
                                 .thenCompose(
-                                        ready -> Staleness.reduceTo(asker.maxStalenessMillis(), ready, around.log())
+                                        ready -> Staleness.reduceTo(asker.maxStalenessMillis(), asked.search(), ready, around.log())
                                                 .thenApply(millis -> {
                                                     lagMillis.set(millis);
                                                     return ready;

@@ -1,5 +1,8 @@
 package dev.shardlog.indexer.search;
 
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.indexer.segments.Frontier;
+import dev.shardlog.query.plan.Search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.indexer.log.LogSource;
@@ -24,26 +27,29 @@ final class Staleness {
     }
 
     /** Completes with the staleness, after bringing it down to {@code mostMillis} where that takes only a moment. */
-    static CompletableFuture<Long> reduceTo(long mostMillis, List<Replica> replicas, LogSource log) {
+    static CompletableFuture<Long> reduceTo(long mostMillis, Search search, List<Replica> replicas, LogSource log) {
         long millis = millisOf(replicas);
         return millis <= mostMillis
                 ? completedFuture(millis)
                 : Futures.all(replicas.stream()
-                                .map(replica -> reduceOne(mostMillis, replica, log))
+                                .map(replica -> reduceOne(mostMillis, search, replica, log))
                                 .toList())
                         .thenApply(Collections::max);
     }
 
-    private static CompletableFuture<Long> reduceOne(long mostMillis, Replica replica, LogSource log) {
+    private static CompletableFuture<Long> reduceOne(long mostMillis, Search search, Replica replica, LogSource log) {
         long millis = replica.lag().stalenessMillis();
-        if (millis <= mostMillis || replica.lag().isLagging()) {
+        List<String> indexes = search.scopes().stream().map(scope -> Names.nameOf(scope.index())).toList();
+        Frontier frontier = replica.frontier();
+        boolean lagsInOthers = frontier.hasSkipped() && Collections.disjoint(frontier.skippedIndexes(), indexes);
+        if (millis <= mostMillis || (replica.lag().isLagging() && !lagsInOthers)) {
             return completedFuture(millis);
         }
         List<Integer> shards = replica.partition().shards();
         return log.tails(shards)
                 .thenCompose(tails -> replica.awaitSearchable(shards.stream()
                         .mapToLong(shard -> Access.tailIn(tails, shard))
-                        .toArray()))
+                        .toArray(), indexes))
                 .thenApply(reached -> 0L)
                 .exceptionally(error -> {
                     var _ = Failure.of(error);

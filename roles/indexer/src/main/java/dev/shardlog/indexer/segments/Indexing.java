@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Decides where one copy's segments come from.
  *
  * <pre>
- * alone      it has not caught up yet, so a leader's segments are ahead of it. It inverts and merges for itself
+ * alone      it has not caught up yet, or has skipped writes, so a leader's segments do not fit it. It inverts and merges for itself
  * leading    no copy that it trusts is fitter, or as fit and of a better rank. It inverts and merges, and offers the results
  * following  it takes the leader's segments, and inverts only the text that is late
  * </pre>
@@ -100,7 +100,7 @@ public final class Indexing {
         }
         Duration age = pending.of(copy.applied(), copy.searchable());
         judge(age);
-        Peer chosen = copy.hasCaughtUp() && !copy.isCramped() ? peers.choose(fitness) : null;
+        Peer chosen = copy.hasCaughtUp() && !copy.isCramped() && !copy.frontier().hasSkipped() ? peers.choose(fitness) : null;
         if (chosen != leader) {
             leader = chosen;
             chosenAwakeNs = loop.awakeNs();
@@ -120,7 +120,7 @@ public final class Indexing {
     }
 
     private Duties leading() {
-        boolean awaited = !Positions.reach(copy.searchable(), demanded) && Positions.reach(copy.applied(), demanded);
+        boolean awaited = !Positions.reach(copy.frontier().searchable(), demanded) && Positions.reach(copy.frontier().applied(), demanded);
         long seconds = Math.min(3600, TimeUnit.NANOSECONDS.toSeconds(loop.awakeNs() - chosenAwakeNs));
         long mergeBytes = peers.isEmpty() ? Long.MAX_VALUE : (1 + seconds) * (1 + seconds) * FIRST_MERGE_BYTES;
         return new Duties(

@@ -18,6 +18,8 @@ public interface LocalCopy {
 
     long[] searchable();
 
+    Frontier frontier();
+
     /** Whether it has stopped reading ahead in the log, until some pending text is in a segment. */
     boolean isFull();
 

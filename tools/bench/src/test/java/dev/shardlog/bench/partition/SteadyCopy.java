@@ -103,7 +103,7 @@ final class SteadyCopy {
                         100_000,
                         StoreOptions.MOST_DOCUMENTS));
         this.applier = new Applier(new Partition(0, all, List.of("indexer-1")), store, mappings);
-        applier.limitChanges(tuning.bufferBytes() / 2);
+        applier.limitMemory(tuning.bufferBytes() / 2, 0);
         this.next = store.positions().clone();
         this.standing = applier.apply(state, List.of(), false).standing();
     }

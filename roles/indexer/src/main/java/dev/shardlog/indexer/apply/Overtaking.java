@@ -1,0 +1,179 @@
+package dev.shardlog.indexer.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.documents.writes.Effects;
+import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.documents.writes.Rejection;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a shard's later writes overtake one that waits for the metadata. Each document's writes stay in order: once one is
+ * <b>skipped</b>, so are all after it. Skipped writes are not kept. They are read again when the metadata is back, and each write then
+ * has the outcome that it has on a replica which never overtook.
+ *
+ * <pre>
+ *   all applied | some skipped | not looked at
+ *           position       frontier
+ * </pre>
+ *
+ * Meanwhile the store is at no one position, so nothing may capture it. It is for the apply worker.
+ */
+final class Overtaking {
+    private static final int ENTRY_BYTES = 128;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** The positions from which the writes to one index are skipped: all of them, and those of some ids. */
+    private static final class Skipped {
+        final Map<String, Long> ids = new HashMap<>();
+        long all = NEVER;
+    }
+
+    /** One shard's writes up to its frontier. */
+    private static final class Stretch {
+        final long start;
+        final Map<String, Skipped> indexes = new HashMap<>();
+
+        /** By position. They go on record in their turn. */
+        final Map<Long, Rejection> rejections = new HashMap<>();
+
+        long frontier;
+
+        Stretch(long start) {
+            this.start = start;
+            this.frontier = start;
+        }
+
+        boolean skips(LogRecord record) {
+            Skipped skipped = indexes.get(record.write().index());
+            return skipped != null
+                    && Math.min(skipped.all, skipped.ids.getOrDefault(record.write().id(), NEVER)) <= record.position();
+        }
+    }
+
+    /** By slot. */
+    private final Map<Integer, Stretch> stretches = new HashMap<>();
+
+    /** For each of the three counts below. */
+    private long mostBytes;
+
+    private long indexBytes;
+    private long idBytes;
+    private long rejectionBytes;
+
+    /** Without room for more ids or rejections it skips whole indexes, and without room for those it stops. */
+    void limit(long bytes) {
+        mostBytes = bytes / 3;
+    }
+
+    long bytes() {
+        return indexBytes + idBytes + rejectionBytes;
+    }
+
+    boolean hasSkipped() {
+        return !stretches.isEmpty();
+    }
+
+    /** That of a shard at this position. */
+    long frontier(int slot, long position) {
+        Stretch stretch = hasSkipped() ? stretches.get(slot) : null;
+        return stretch == null ? position : stretch.frontier;
+    }
+
+    /** The names of those with a write that has been skipped. */
+    Set<String> skippedIndexes() {
+        return !hasSkipped()
+                ? Set.of()
+                : stretches.values().stream()
+                        .flatMap(stretch -> stretch.indexes.keySet().stream())
+                        .collect(Collectors.toSet());
+    }
+
+    /**
+     * Whether the frontier may move on. In a shard that is nearly full, the order of all writes decides which get the last places.
+     *
+     * @param room how many more documents the shard can hold now
+     */
+    boolean mayAdvance(int slot, long room) {
+        Stretch stretch = stretches.get(slot);
+        long writes = 1 + (stretch == null ? 0 : stretch.frontier - stretch.start);
+        return indexBytes < mostBytes && room > 2 * writes;
+    }
+
+    /** Applies the write at the frontier. Null if it is skipped, as the first of a stretch always is. */
+    @Nullable
+    Outcome advance(int slot, Effects.ShardEffects effects, LogRecord record) throws IOException {
+        Stretch stretch = stretches.computeIfAbsent(slot, first -> new Stretch(record.position()));
+        stretch.frontier++;
+        if (stretch.skips(record)) {
+            return null;
+        }
+        List<Rejection> rejected = new ArrayList<>();
+        Outcome outcome = record.position() == stretch.start ? null : effects.applyEarly(record, rejected::add);
+        if (outcome == null || (!rejected.isEmpty() && rejectionBytes >= mostBytes)) {
+            skip(stretch, record);
+            return null;
+        }
+        for (Rejection rejection : rejected) {
+            stretch.rejections.put(record.position(), rejection);
+            rejectionBytes += bytesOf(record.write().id()) + bytesOf(rejection.reason());
+        }
+        return outcome;
+    }
+
+    private void skip(Stretch stretch, LogRecord record) {
+        Write write = record.write();
+        indexBytes += stretch.indexes.containsKey(write.index()) ? 0 : bytesOf(write.index());
+        Skipped skipped = stretch.indexes.computeIfAbsent(write.index(), first -> new Skipped());
+        if (write.op() == Op.DROP || idBytes >= mostBytes) {
+            skipped.all = record.position();
+        } else {
+            skipped.ids.put(write.id(), record.position());
+            idBytes += bytesOf(write.id());
+        }
+    }
+
+    private static long bytesOf(String text) {
+        return ENTRY_BYTES + 2L * text.length();
+    }
+
+    /** Whether a write has been applied before its turn. */
+    boolean wasEarly(int slot, LogRecord record) {
+        return record.position() < frontier(slot, 0)
+                && !requireNonNull(stretches.get(slot)).skips(record);
+    }
+
+    /** Does what such a write has left for its turn. */
+    void finish(int slot, Effects.ShardEffects effects, LogRecord record) throws IOException {
+        effects.finish(record, requireNonNull(stretches.get(slot)).rejections.remove(record.position()));
+    }
+
+    /** Whether a document may lack a write below the frontier. */
+    boolean holdsBack(int slot, String index, String id) {
+        Stretch stretch = stretches.get(slot);
+        Skipped skipped = stretch == null ? null : stretch.indexes.get(index);
+        return skipped != null && (skipped.all != NEVER || skipped.ids.containsKey(id));
+    }
+
+    /** Call when a shard's position has moved. */
+    void notePosition(int slot, long position) {
+        if (hasSkipped() && frontier(slot, position) <= position) {
+            stretches.remove(slot);
+        }
+        if (!hasSkipped()) {
+            indexBytes = 0;
+            idBytes = 0;
+            rejectionBytes = 0;
+        }
+    }
+}

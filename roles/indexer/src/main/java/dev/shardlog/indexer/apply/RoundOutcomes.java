@@ -1,0 +1,36 @@
+package dev.shardlog.indexer.apply;
+
+import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the writes of one round have done. */
+final class RoundOutcomes {
+    final List<RecentOutcomes.Run> runs = new ArrayList<>();
+    int writes;
+    int failed;
+    long detailBytes;
+
+    /** Why the latest failed write failed; empty if none did. */
+    String lastFailure = "";
+
+    void add(int slot, int shard, LogRecord record, Outcome outcome) {
+        RecentOutcomes.Run run = runs.isEmpty() ? null : runs.getLast();
+        if (run == null || run.slot() != slot || run.from() + run.outcomes().size() != record.position()) {
+            run = new RecentOutcomes.Run(slot, record.position(), new ArrayList<>());
+            runs.add(run);
+        }
+        run.outcomes().add(outcome);
+        writes++;
+        detailBytes += outcome.detail().length;
+        // A write with conditions has a sender who hears of its failure, and a claim is not for indexers.
+        if (outcome.kind() != Outcome.Kind.ACCEPTED
+                && record.write().conditions().length == 0
+                && record.write().op() != Op.CLAIM) {
+            failed++;
+            lastFailure = "shard " + shard + ", position " + record.position() + ": " + outcome.reason();
+        }
+    }
+}
