@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.jobs;
 
+import dev.shardlog.protocol.LogRecord;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.log.Chain;
@@ -12,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds where each shard's log stood at an instant, by bisection, since a shard's timestamps never fall. */
 record InstantFinder(JobContext around, long atMicros) {
-    private static final int SHARDS_AT_ONCE = 256;
+    static final int SHARDS_AT_ONCE = 256;
     private static final int PROBE_BYTES = 16 << 10;
 
     /** By shard, the first position that was logged after the instant, or the head if none that is kept was logged before. */
@@ -49,21 +50,13 @@ record InstantFinder(JobContext around, long atMicros) {
         }
         long middle = low + (high - low) / 2;
         Chain chain = chainOf(shard);
-        long from = middle;
-        for (Gap gap = chain.gapAt(from); gap != null; gap = chain.gapAt(from)) {
-            from = gap.to();
-        }
+        long from = firstWriteFrom(chain, middle);
         Gap within = chain.gapAt(middle);
         long before = within == null ? middle : Math.max(low, within.from());
         if (from >= high) {
             return search(shard, low, before);
         }
-        return around.read(shard, from, PROBE_BYTES, (int) Math.min(high - from, Limits.REQUEST_WRITES))
-                .exceptionally(error -> {
-                    Failure failure = Failure.of(error);
-                    // Cleanup has moved the head.
-                    throw failure.kind() == Failure.Kind.GONE ? Failure.retryable(failure.getMessage()) : failure;
-                })
+        return probe(around, shard, from, (int) Math.min(high - from, Limits.REQUEST_WRITES))
                 .thenCompose(records -> {
                     int earlier = (int) records.stream()
                             .takeWhile(record -> record.timestamp() <= atMicros)
@@ -77,5 +70,22 @@ record InstantFinder(JobContext around, long atMicros) {
 
     private Chain chainOf(int shard) {
         return around.state().shard(shard).chain();
+    }
+
+    static long firstWriteFrom(Chain chain, long position) {
+        long from = position;
+        for (Gap gap = chain.gapAt(from); gap != null; gap = chain.gapAt(from)) {
+            from = gap.to();
+        }
+        return from;
+    }
+
+    static CompletableFuture<List<LogRecord>> probe(JobContext around, int shard, long from, int limit) {
+        return around.read(shard, from, PROBE_BYTES, limit)
+                .exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    // Cleanup has moved the head.
+                    throw failure.kind() == Failure.Kind.GONE ? Failure.retryable(failure.getMessage()) : failure;
+                });
     }
 }

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the order for a restore or a reindex, and stores its {@link Job}. An order that is refused changes nothing. */
 final class JobPlanner {
+    /** Writers' clocks may be this far ahead of a gateway's. */
+    private static final long TOLERATED_SKEW_MICROS = 5_000_000;
+
     private static final int MOST_RUNNING = 4;
     private static final int MOST_ENDED = 32;
 
@@ -58,16 +61,12 @@ final class JobPlanner {
                     && Names.nameOf(known.order().source()).equals(index)) {
                 return completedFuture(known);
             }
-            if (atMicros > around.metadata().nowMicros()) {
-                throw Failure.invalid("that time is in the future; the cluster's is "
-                        + spell(around.metadata().nowMicros()));
-            }
+            long nowMicros = around.metadata().nowMicros();
             var _ = create(new NameChange(state), index, atMicros, target);
             // The target's mapping has to have the fields that these writes add.
             return around.settledTails()
                     .thenCompose(tails -> around.documents().awaitApplied().thenApply(applied -> tails))
-                    .thenCompose(tails -> new InstantFinder(around, atMicros)
-                            .find(tails)
+                    .thenCompose(tails -> findStops(tails, atMicros, nowMicros)
                             .thenCompose(stops -> store(indexes, target, change -> {
                                 ClusterState before = change.before();
                                 String source = create(change, index, atMicros, target);
@@ -75,6 +74,29 @@ final class JobPlanner {
                                 return new Job.Order(
                                         source, Names.presentScope(before, target), null, atMicros, stops, tails);
                             })));
+        });
+    }
+
+    /** @param nowMicros the time before the tails were asked for */
+    private CompletableFuture<long[]> findStops(long[] tails, long atMicros, long nowMicros) {
+        FutureWrites future = new FutureWrites(around, tails);
+        long aheadMicros = around.metadata().nowMicros() + TOLERATED_SKEW_MICROS;
+        return future.latest().thenCompose(latest -> {
+            boolean isAhead = latest > aheadMicros;
+            if (atMicros > (isAhead ? latest : nowMicros)) {
+                throw Failure.invalid("that time is in the future; the cluster's is " + spell(nowMicros));
+            }
+            CompletableFuture<long[]> found = new InstantFinder(around, atMicros).find(tails);
+            if (!isAhead || atMicros > aheadMicros) {
+                return found;
+            }
+            return found.thenCompose(stops -> future.latestNextAfter(stops).thenApply(next -> {
+                if (next > aheadMicros) {
+                    throw Failure.invalid("the date was once ahead, so writes since then are dated up to " + spell(latest)
+                            + ", and may have come before that time. Give that date for all of them, or a record's timestamp");
+                }
+                return stops;
+            }));
         });
     }
 
