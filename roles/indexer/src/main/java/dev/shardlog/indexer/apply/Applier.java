@@ -14,14 +14,12 @@ import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.documents.writes.RejectionLog;
-import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.store.IndexScan;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.ShardDigest;
 import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.protocol.LogRecord;
-import dev.shardlog.protocol.Write;
 import dev.shardlog.query.messages.ChangeMessages;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.runtime.Done;
@@ -54,11 +52,6 @@ public final class Applier {
 
     /** Decoded records take several times the bytes of their slices, in no budget. One slice is kept whatever its size. */
     private static final int MOST_KEPT_RECORDS = 8192;
-
-    private static final int PREFETCHED_IN_SLICE = 64;
-
-    /** What these read still fits the cache of one core. */
-    private static final int PREFETCHED_IN_ROUND = 512;
 
     /** Records for the shard at {@code slot} of the partition, to apply below {@code stopAt}. */
     public record Work(int slot, LogSource.Slice slice, long stopAt) {
@@ -107,6 +100,7 @@ public final class Applier {
     private final Mappings mappings;
     private final long[] positions;
     private final List<Notes> notes;
+    private final Prefetcher prefetcher;
     private final List<AppliedEpochs> openedEpochs = new ArrayList<>();
     private final Overtaking overtaking = new Overtaking();
 
@@ -141,6 +135,7 @@ public final class Applier {
                 .mapToObj(
                         slot -> new Notes(store.documents(), partition.shards().get(slot), positions[slot]))
                 .toList();
+        this.prefetcher = new Prefetcher(store, notes);
         for (Notes each : notes) {
             openedEpochs.add(each.epochs());
         }
@@ -193,7 +188,7 @@ public final class Applier {
         List<Integer> unreadable = new ArrayList<>();
         readBeforeRound = store.readBytes();
         round.begin(positions, lastTurns);
-        Map<Integer, List<LogRecord>> small = prefetchSmall(round.works());
+        Map<Integer, List<LogRecord>> small = prefetcher.ofSmall(round.works(), positions, unfinished.keySet());
         for (Work work = round.next(); work != null && !isOver(); work = round.next()) {
             lastTurns[work.slot()] = ++turns;
             if (work.slice().isGap() && work.slice().next() <= work.stopAt()) {
@@ -236,43 +231,6 @@ public final class Applier {
         Standing standing = show(round, 1 + outcomes.writes / WRITES_PER_SLICE);
         return new Progress(
                 positions.clone(), standing, waiting, effects.proposal(), unreadable, outcomes.runs, outcomes.failed, outcomes.lastFailure);
-    }
-
-    /** Decodes the small slices, by slot, and prefetches their documents together, since each has too few to gain by that. */
-    private Map<Integer, List<LogRecord>> prefetchSmall(List<Work> works) throws IOException {
-        Map<Integer, List<LogRecord>> small = new HashMap<>();
-        List<DocumentKey> keys = new ArrayList<>();
-        long bytes = 0;
-        for (Work work : works) {
-            LogSource.Slice slice = work.slice();
-            if (slice.next() - positions[work.slot()] < PREFETCHED_IN_SLICE
-                    && !unfinished.containsKey(work.slot())
-                    && keys.size() < PREFETCHED_IN_ROUND
-                    && bytes + slice.bytes() < ROUND_BYTES / 4) {
-                try {
-                    List<LogRecord> records = slice.records().get();
-                    small.put(work.slot(), records);
-                    keys.addAll(keysOf(work.slot(), records));
-                    bytes += slice.bytes();
-                } catch (Failure reportedInItsTurn) {
-                    break;
-                }
-            }
-        }
-        store.prefetch(keys);
-        return small;
-    }
-
-    private List<DocumentKey> keysOf(int slot, List<LogRecord> records) throws IOException {
-        List<DocumentKey> keys = new ArrayList<>(records.size());
-        for (LogRecord record : records) {
-            Write write = record.write();
-            String scope = write.op().isForDocument() ? notes.get(slot).scopeOf(write.index()) : null;
-            if (scope != null) {
-                keys.add(DocumentKey.of(scope, write.id()));
-            }
-        }
-        return keys;
     }
 
     /** How many it holds between rounds. */
@@ -369,8 +327,8 @@ public final class Applier {
                 break;
             }
             Invariants.require(record.position() == next, "a shard is applied without gaps");
-            if (!prefetched && (next - from) % PREFETCHED_IN_SLICE == 0) {
-                store.prefetch(keysOf(slot, records.subList(i, Math.min(records.size(), i + PREFETCHED_IN_SLICE))));
+            if (!prefetched && (next - from) % Prefetcher.IN_SLICE == 0) {
+                prefetcher.ofNext(slot, records, i);
             }
             if (!(next == positions[slot] && applyInTurn(effects, slot, record)) && !overtake(effects, slot, record)) {
                 waiting = true;
