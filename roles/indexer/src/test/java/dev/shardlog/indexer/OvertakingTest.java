@@ -1,6 +1,5 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.query.reads.RejectionFinder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.SearchParameters;
+import dev.shardlog.query.reads.RejectionFinder;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,7 +54,8 @@ class OvertakingTest {
         for (int outage = 0; outage < 3; outage++) {
             cut(rig);
             for (int batch = 0; batch < 6; batch++) {
-                List<Write> writes = Stream.generate(() -> randomWrite(random)).limit(80).toList();
+                List<Write> writes =
+                        Stream.generate(() -> randomWrite(random)).limit(80).toList();
                 // Deletions expire within an outage.
                 rig.nowMicros += random.nextInt(40_000_000);
                 twin.nowMicros = rig.nowMicros;
@@ -119,7 +120,9 @@ class OvertakingTest {
         rig.awaitCleanup();
         cut(rig);
         rig.appendAll(upserts("events", 1, "{\"new\":1}"));
-        rig.appendAll(IntStream.range(0, IDS).mapToObj(n -> Write.add("shop", "sku/" + n, "{\"stock\":1}")).toList());
+        rig.appendAll(IntStream.range(0, IDS)
+                .mapToObj(n -> Write.add("shop", "sku/" + n, "{\"stock\":1}"))
+                .toList());
         rig.world.runFor(Duration.ofSeconds(30));
 
         List.copyOf(rig.nodes.keySet()).forEach(name -> rig.restart(name, rig.disks.get(name)));
@@ -154,7 +157,9 @@ class OvertakingTest {
     }
 
     private static List<Write> upserts(String index, int count, String doc) {
-        return IntStream.range(0, count).mapToObj(n -> Write.upsert(index, "sku/" + n, doc)).toList();
+        return IntStream.range(0, count)
+                .mapToObj(n -> Write.upsert(index, "sku/" + n, doc))
+                .toList();
     }
 
     private static void assertAlike(Rig rig, Rig twin) {
@@ -168,7 +173,8 @@ class OvertakingTest {
     }
 
     private static String rejections(Rig rig, String index) {
-        return rig.await(rig.client.rejections().page(index, RejectionFinder.Cursor.FIRST, 1000)).toString();
+        return rig.await(rig.client.rejections().page(index, RejectionFinder.Cursor.FIRST, 1000))
+                .toString();
     }
 
     private static List<String> outcomes(Rig rig, List<Ack> acks) {
@@ -178,7 +184,9 @@ class OvertakingTest {
     }
 
     private static List<String> gets(Rig rig, String index) {
-        return IntStream.range(0, IDS).mapToObj(n -> rig.get(index, "sku/" + n).toString()).toList();
+        return IntStream.range(0, IDS)
+                .mapToObj(n -> rig.get(index, "sku/" + n).toString())
+                .toList();
     }
 
     private static List<String> freshHits(Rig rig, String index) {

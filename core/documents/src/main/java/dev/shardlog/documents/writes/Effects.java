@@ -1,6 +1,5 @@
 package dev.shardlog.documents.writes;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
@@ -21,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +159,9 @@ public final class Effects {
          */
         public @Nullable Outcome applyEarly(LogRecord record, Consumer<Rejection> later) throws IOException {
             notes.expectDeletions(record.runningMicros());
-            return record.write().op() == Op.DROP || record.rules() == LogRecord.FIRST_RULES ? null : apply(record, later);
+            return record.write().op() == Op.DROP || record.rules() == LogRecord.FIRST_RULES
+                    ? null
+                    : apply(record, later);
         }
 
         /** Call in the turn of a write that was {@linkplain #applyEarly applied early}. */
@@ -167,7 +169,12 @@ public final class Effects {
             notes.advance(record.runningMicros());
             notes.expectDeletions(record.runningMicros());
             if (rejection != null) {
-                notes.rejections().add(record.position(), rejection.index(), record.write().id(), rejection.reason());
+                notes.rejections()
+                        .add(
+                                record.position(),
+                                rejection.index(),
+                                record.write().id(),
+                                rejection.reason());
             }
         }
 
@@ -182,7 +189,10 @@ public final class Effects {
             String flaw = Flaws.of(record.write(), scope != null);
             if (scope == null || flaw != null) {
                 return noted(
-                        turn, record.write().index(), Outcome.refused(Outcome.Kind.REJECTED, String.valueOf(flaw)), later);
+                        turn,
+                        record.write().index(),
+                        Outcome.refused(Outcome.Kind.REJECTED, String.valueOf(flaw)),
+                        later);
             }
             Outcome outcome = decide(turn, scope);
             return outcome == null ? null : noted(turn, scope, outcome, later);
@@ -215,7 +225,8 @@ public final class Effects {
         }
 
         /** A write with conditions has a sender who hears its outcome. Any other was acknowledged. */
-        private Outcome noted(Turn turn, String scope, Outcome outcome, @Nullable Consumer<Rejection> later) throws IOException {
+        private Outcome noted(Turn turn, String scope, Outcome outcome, @Nullable Consumer<Rejection> later)
+                throws IOException {
             if (turn.has(Conditions.KEYED)) {
                 notes.rememberOutcome(turn.record(), outcome);
             }
@@ -229,7 +240,8 @@ public final class Effects {
                 if (later == null) {
                     notes.rejections().add(position, scope, turn.write().id(), outcome.reason());
                 } else {
-                    later.accept(new Rejection(notes.shard(), position, scope, turn.write().id(), outcome.reason()));
+                    later.accept(new Rejection(
+                            notes.shard(), position, scope, turn.write().id(), outcome.reason()));
                 }
             }
             return outcome;

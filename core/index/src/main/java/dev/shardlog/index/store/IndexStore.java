@@ -293,7 +293,10 @@ public final class IndexStore {
     /** These positions, or where it is lower, that of the shard's first write whose text is pending. */
     public long[] shownBelow(long[] applied) {
         long[] whole = new long[applied.length];
-        Arrays.setAll(whole, slot -> Math.min(applied[slot], pending.firstUnshown(options.shards().get(slot))));
+        Arrays.setAll(
+                whole,
+                slot -> Math.min(
+                        applied[slot], pending.firstUnshown(options.shards().get(slot))));
         return whole;
     }
 

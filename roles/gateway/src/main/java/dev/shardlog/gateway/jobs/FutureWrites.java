@@ -23,7 +23,8 @@ record FutureWrites(JobContext around, long[] tails) {
 
     /** The latest among each shard's first write from its stop on, or 0. */
     CompletableFuture<Long> latestNextAfter(long[] stops) {
-        return latestAt(shard -> InstantFinder.firstWriteFrom(around.state().shard(shard).chain(), stops[shard]));
+        return latestAt(shard ->
+                InstantFinder.firstWriteFrom(around.state().shard(shard).chain(), stops[shard]));
     }
 
     private CompletableFuture<Long> latestAt(IntToLongFunction positions) {

@@ -1,12 +1,12 @@
 package dev.shardlog.gateway.jobs;
 
-import dev.shardlog.protocol.LogRecord;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Gap;
 import dev.shardlog.log.Segment;
 import dev.shardlog.protocol.Limits;
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -81,11 +81,10 @@ record InstantFinder(JobContext around, long atMicros) {
     }
 
     static CompletableFuture<List<LogRecord>> probe(JobContext around, int shard, long from, int limit) {
-        return around.read(shard, from, PROBE_BYTES, limit)
-                .exceptionally(error -> {
-                    Failure failure = Failure.of(error);
-                    // Cleanup has moved the head.
-                    throw failure.kind() == Failure.Kind.GONE ? Failure.retryable(failure.getMessage()) : failure;
-                });
+        return around.read(shard, from, PROBE_BYTES, limit).exceptionally(error -> {
+            Failure failure = Failure.of(error);
+            // Cleanup has moved the head.
+            throw failure.kind() == Failure.Kind.GONE ? Failure.retryable(failure.getMessage()) : failure;
+        });
     }
 }

@@ -92,8 +92,9 @@ final class JobPlanner {
             }
             return found.thenCompose(stops -> future.latestNextAfter(stops).thenApply(next -> {
                 if (next > aheadMicros) {
-                    throw Failure.invalid("the date was once ahead, so writes since then are dated up to " + spell(latest)
-                            + ", and may have come before that time. Give that date for all of them, or a record's timestamp");
+                    throw Failure.invalid(
+                            "the date was once ahead, so writes since then are dated up to " + spell(latest)
+                                    + ", and may have come before that time. Give that date for all of them, or a record's timestamp");
                 }
                 return stops;
             }));

@@ -1,7 +1,5 @@
 package dev.shardlog.indexer.apply;
 
-import dev.shardlog.indexer.segments.Frontier;
-import java.util.Arrays;
 import dev.shardlog.cluster.ChangeFeed;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -19,6 +17,7 @@ import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.ShardDigest;
 import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.indexer.log.LogSource;
+import dev.shardlog.indexer.segments.Frontier;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.query.messages.ChangeMessages;
 import dev.shardlog.query.messages.IndexerMessages;
@@ -27,6 +26,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -230,7 +230,14 @@ public final class Applier {
         }
         Standing standing = show(round, 1 + outcomes.writes / WRITES_PER_SLICE);
         return new Progress(
-                positions.clone(), standing, waiting, effects.proposal(), unreadable, outcomes.runs, outcomes.failed, outcomes.lastFailure);
+                positions.clone(),
+                standing,
+                waiting,
+                effects.proposal(),
+                unreadable,
+                outcomes.runs,
+                outcomes.failed,
+                outcomes.lastFailure);
     }
 
     /** How many it holds between rounds. */
@@ -313,7 +320,12 @@ public final class Applier {
 
     /** Returns the position of the first record that it has not dealt with. */
     private long apply(
-            Effects.ShardEffects effects, Round round, Work work, List<LogRecord> records, boolean prefetched, boolean proposes)
+            Effects.ShardEffects effects,
+            Round round,
+            Work work,
+            List<LogRecord> records,
+            boolean prefetched,
+            boolean proposes)
             throws IOException {
         int slot = work.slot();
         long from = overtakes ? frontierOf(slot) : positions[slot];
@@ -386,8 +398,11 @@ public final class Applier {
             return new IndexerMessages.Found(false, null, positions[slot]);
         }
         boolean exists = mappings.find(state, scope) != null;
-        boolean isHeld = exists ? overtaking.holdsBack(slot, name, id) : overtaking.skippedIndexes().contains(name);
-        return new IndexerMessages.Found(exists, store.documents().find(scope, id), isHeld ? positions[slot] : frontierOf(slot));
+        boolean isHeld = exists
+                ? overtaking.holdsBack(slot, name, id)
+                : overtaking.skippedIndexes().contains(name);
+        return new IndexerMessages.Found(
+                exists, store.documents().find(scope, id), isHeld ? positions[slot] : frontierOf(slot));
     }
 
     /** Sets how much it keeps for the feed of changes, and of skipped writes. Call before the first round. */

@@ -57,7 +57,10 @@ final class Overtaking {
         boolean skips(LogRecord record) {
             Skipped skipped = indexes.get(record.write().index());
             return skipped != null
-                    && Math.min(skipped.all, skipped.ids.getOrDefault(record.write().id(), NEVER)) <= record.position();
+                    && Math.min(
+                                    skipped.all,
+                                    skipped.ids.getOrDefault(record.write().id(), NEVER))
+                            <= record.position();
         }
     }
 

@@ -1,9 +1,8 @@
 package dev.shardlog.indexer.apply;
 
-import dev.shardlog.indexer.segments.Frontier;
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.indexer.segments.Frontier;
 import dev.shardlog.query.messages.IndexerMessages.Found;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -12,8 +11,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.shardlog.indexer.apply;
 
-import dev.shardlog.indexer.segments.Frontier;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.indexer.segments.Frontier;
 import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Done;
@@ -55,13 +55,16 @@ public final class WantedOutcomes {
     public boolean isDue(long[] applied, Frontier frontier, RecentOutcomes outcomes) {
         return Positions.reach(applied, floors)
                 || ((room.takesEarly() || Positions.reach(frontier.applied(), floors))
-                        && IntStream.range(0, found.length).anyMatch(place -> found[place] == null && positions[place] < frontier.applied()[slots[place]]
-                                && isApplied(place, applied, outcomes)));
+                        && IntStream.range(0, found.length)
+                                .anyMatch(place -> found[place] == null
+                                        && positions[place] < frontier.applied()[slots[place]]
+                                        && isApplied(place, applied, outcomes)));
     }
 
     /** A write that has overtaken others is known only by its outcome. */
     private boolean isApplied(int place, long[] applied, RecentOutcomes outcomes) {
-        return positions[place] < applied[slots[place]] || outcomes.at(slots[place], positions[place]).isKnown();
+        return positions[place] < applied[slots[place]]
+                || outcomes.at(slots[place], positions[place]).isKnown();
     }
 
     /** Takes those that have been applied. It leaves what is no work for the loop to {@link #finishSome} and {@link #filterSome}. */

@@ -38,7 +38,11 @@ final class MappingProposals {
     void commit(Command.Put proposal, long version) {
         begunAwakeNs = loop.awakeNs();
         underWay = true;
-        loop.when(loop.retry(RETRY, () -> !closed && metadata.state().version() == version, () -> metadata.commit(proposal)), done -> end(), failure -> loop.schedule(RETRY, this::end));
+        loop.when(
+                loop.retry(
+                        RETRY, () -> !closed && metadata.state().version() == version, () -> metadata.commit(proposal)),
+                done -> end(),
+                failure -> loop.schedule(RETRY, this::end));
     }
 
     void close() {

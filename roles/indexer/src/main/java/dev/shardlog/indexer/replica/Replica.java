@@ -1,8 +1,5 @@
 package dev.shardlog.indexer.replica;
 
-import java.util.Set;
-import java.util.stream.IntStream;
-import dev.shardlog.indexer.segments.Frontier;
 import static dev.shardlog.indexer.replica.FileGuard.done;
 
 import dev.shardlog.cluster.ClusterState;
@@ -25,6 +22,7 @@ import dev.shardlog.indexer.log.UnbrokenLog;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.indexer.resources.IndexerMemory;
 import dev.shardlog.indexer.segments.Duties;
+import dev.shardlog.indexer.segments.Frontier;
 import dev.shardlog.indexer.segments.Indexing;
 import dev.shardlog.indexer.segments.LocalCopy;
 import dev.shardlog.indexer.segments.Positions;
@@ -40,9 +38,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -140,7 +140,8 @@ public final class Replica implements LocalCopy {
                 bufferBytes / 2,
                 this::applyInTime,
                 gone -> end(gone.getMessage(), true));
-        this.gets = new WaitingGets(loop, waiters, feeds, slot -> applied[slot], this::frontier, read -> run(workers.apply(), read));
+        this.gets = new WaitingGets(
+                loop, waiters, feeds, slot -> applied[slot], this::frontier, read -> run(workers.apply(), read));
         this.digests = new DigestReader(around, this, workers.apply(), applier, feeds, waiters);
         this.indexing = new Indexing(around.exchange(), this, around.tuning().refreshPeriod());
         for (int slot = 0; slot < applied.length; slot++) {
@@ -210,39 +211,44 @@ public final class Replica implements LocalCopy {
         long mostPending = Math.min(isFull() ? Long.MAX_VALUE : mostPendingBytes(), memory.mostPendingBytes());
         boolean outOfTurn = overtakes;
         Round round = gets.beginRound(works);
-        step(workers.apply(), () -> applier.limitPending(mostPending).overtaking(outOfTurn).apply(state, round, proposes), progress -> {
-            gets.endRound();
-            applying = false;
-            long[] before = unread();
-            applied = progress.positions();
-            Applier.Standing standing = progress.standing();
-            searchable = standing.searchable();
-            frontier = standing.frontier();
-            boolean moved = !Arrays.equals(before, unread());
-            full = standing.full();
-            pendingBytes = standing.pendingBytes();
-            installing |= standing.installing();
-            failed.add(progress);
-            outcomes.add(progress.outcomes());
-            memory.update(standing, feeds.bytesInHand() + outcomes.bytes() + applier.changeBytes() + frontier.bytes());
-            feeds.advance(works, unread(), progress.unreadable());
-            waiters.check(false);
-            if (standing.installed()) {
-                lag.update(searchable);
-            }
-            indexing.update();
-            jobs.update(standing);
-            if (progress.proposal() != null) {
-                proposals.commit(progress.proposal(), state.version());
-            }
-            // Shards that wait for a mapping are tried again when it is settled, or when others have work.
-            if (moved || installing || !progress.waiting() || !proposals.isUnderWay()) {
-                applyInTime();
-            }
-            if (installing || works.stream().anyMatch(work -> work.isUnfinishedAt(unread()))) {
-                applySoon.hurry();
-            }
-        });
+        step(
+                workers.apply(),
+                () -> applier.limitPending(mostPending).overtaking(outOfTurn).apply(state, round, proposes),
+                progress -> {
+                    gets.endRound();
+                    applying = false;
+                    long[] before = unread();
+                    applied = progress.positions();
+                    Applier.Standing standing = progress.standing();
+                    searchable = standing.searchable();
+                    frontier = standing.frontier();
+                    boolean moved = !Arrays.equals(before, unread());
+                    full = standing.full();
+                    pendingBytes = standing.pendingBytes();
+                    installing |= standing.installing();
+                    failed.add(progress);
+                    outcomes.add(progress.outcomes());
+                    memory.update(
+                            standing,
+                            feeds.bytesInHand() + outcomes.bytes() + applier.changeBytes() + frontier.bytes());
+                    feeds.advance(works, unread(), progress.unreadable());
+                    waiters.check(false);
+                    if (standing.installed()) {
+                        lag.update(searchable);
+                    }
+                    indexing.update();
+                    jobs.update(standing);
+                    if (progress.proposal() != null) {
+                        proposals.commit(progress.proposal(), state.version());
+                    }
+                    // Shards that wait for a mapping are tried again when it is settled, or when others have work.
+                    if (moved || installing || !progress.waiting() || !proposals.isUnderWay()) {
+                        applyInTime();
+                    }
+                    if (installing || works.stream().anyMatch(work -> work.isUnfinishedAt(unread()))) {
+                        applySoon.hurry();
+                    }
+                });
     }
 
     /** Takes over the reference to a segment of this copy's own, and goes on once the store has it. */

@@ -133,12 +133,12 @@ public final class Searches {
                         asker,
                         asked.targets(),
                         () -> replicas.get()
-                                .thenCompose(
-                                        ready -> Staleness.reduceTo(asker.maxStalenessMillis(), asked.search(), ready, around.log())
-                                                .thenApply(millis -> {
-                                                    lagMillis.set(millis);
-                                                    return ready;
-                                                })),
+                                .thenCompose(ready -> Staleness.reduceTo(
+                                                asker.maxStalenessMillis(), asked.search(), ready, around.log())
+                                        .thenApply(millis -> {
+                                            lagMillis.set(millis);
+                                            return ready;
+                                        })),
                         (views, budget) -> {
                             SearchPlan plan = asked.search().plan();
                             if (plan != null && plan.timeoutMillis() != SearchPlan.NO_TIMEOUT) {

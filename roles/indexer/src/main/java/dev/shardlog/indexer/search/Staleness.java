@@ -1,12 +1,12 @@
 package dev.shardlog.indexer.search;
 
-import dev.shardlog.documents.mapping.Names;
-import dev.shardlog.indexer.segments.Frontier;
-import dev.shardlog.query.plan.Search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.indexer.replica.Replica;
+import dev.shardlog.indexer.segments.Frontier;
+import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -39,7 +39,9 @@ final class Staleness {
 
     private static CompletableFuture<Long> reduceOne(long mostMillis, Search search, Replica replica, LogSource log) {
         long millis = replica.lag().stalenessMillis();
-        List<String> indexes = search.scopes().stream().map(scope -> Names.nameOf(scope.index())).toList();
+        List<String> indexes = search.scopes().stream()
+                .map(scope -> Names.nameOf(scope.index()))
+                .toList();
         Frontier frontier = replica.frontier();
         boolean lagsInOthers = frontier.hasSkipped() && Collections.disjoint(frontier.skippedIndexes(), indexes);
         if (millis <= mostMillis || (replica.lag().isLagging() && !lagsInOthers)) {
@@ -47,9 +49,11 @@ final class Staleness {
         }
         List<Integer> shards = replica.partition().shards();
         return log.tails(shards)
-                .thenCompose(tails -> replica.awaitSearchable(shards.stream()
-                        .mapToLong(shard -> Access.tailIn(tails, shard))
-                        .toArray(), indexes))
+                .thenCompose(tails -> replica.awaitSearchable(
+                        shards.stream()
+                                .mapToLong(shard -> Access.tailIn(tails, shard))
+                                .toArray(),
+                        indexes))
                 .thenApply(reached -> 0L)
                 .exceptionally(error -> {
                     var _ = Failure.of(error);

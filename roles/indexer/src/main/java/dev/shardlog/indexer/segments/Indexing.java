@@ -100,7 +100,8 @@ public final class Indexing {
         }
         Duration age = pending.of(copy.applied(), copy.searchable());
         judge(age);
-        Peer chosen = copy.hasCaughtUp() && !copy.isCramped() && !copy.frontier().hasSkipped() ? peers.choose(fitness) : null;
+        Peer chosen =
+                copy.hasCaughtUp() && !copy.isCramped() && !copy.frontier().hasSkipped() ? peers.choose(fitness) : null;
         if (chosen != leader) {
             leader = chosen;
             chosenAwakeNs = loop.awakeNs();
@@ -120,7 +121,8 @@ public final class Indexing {
     }
 
     private Duties leading() {
-        boolean awaited = !Positions.reach(copy.frontier().searchable(), demanded) && Positions.reach(copy.frontier().applied(), demanded);
+        boolean awaited = !Positions.reach(copy.frontier().searchable(), demanded)
+                && Positions.reach(copy.frontier().applied(), demanded);
         long seconds = Math.min(3600, TimeUnit.NANOSECONDS.toSeconds(loop.awakeNs() - chosenAwakeNs));
         long mergeBytes = peers.isEmpty() ? Long.MAX_VALUE : (1 + seconds) * (1 + seconds) * FIRST_MERGE_BYTES;
         return new Duties(

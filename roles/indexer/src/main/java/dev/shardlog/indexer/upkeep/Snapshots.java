@@ -141,7 +141,9 @@ public final class Snapshots {
                 || !useful
                 || !Positions.reach(replica.applied(), covered)) {
             waitingSinceNs = loop.nowNs();
-        } else if (!uploading && !replica.frontier().hasSkipped() && loop.hasElapsed(waitingSinceNs, waitBeforeUpload(state, periodMillis))) {
+        } else if (!uploading
+                && !replica.frontier().hasSkipped()
+                && loop.hasElapsed(waitingSinceNs, waitBeforeUpload(state, periodMillis))) {
             upload(replica);
         }
     }
