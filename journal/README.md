@@ -139,6 +139,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [A check of the last fixes](check-of-the-last-fixes.md) | A deletion that a recovery lacks, an alias that takes no writes, and two tests that were behind |
 | [The last check of the testers' cases](last-check-of-cases.md) | 250 cases on real processes: one new crash, and eleven that need another set-up |
 | [A check of the fixes of losses](check-of-the-fixes-of-losses.md) | Each fix on real processes, and what a drain, a gap and an added object log broke |
+| [Overtaking a write that waits](overtaking.md) | How a shard goes on past a new field while the metadata is away |
 | [A check of detours, and of reads without the metadata](check-of-detours-and-outage-reads.md) | Three bugs where the code went beyond its model, and the changed tests |
 | [A check of restores, reindexes and feeds](check-of-restores-and-feeds.md) | Two ways for a reindex to lose writes, and one for the feed to leave some out |
 | [The promises, checked](readings/promises-checked.md) | Which held, broke or went unchecked in a record of clients' requests |

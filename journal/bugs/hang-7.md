@@ -19,9 +19,11 @@ A node that hears no metadata keeps a document request with a new field or index
 
 **Cost,** unmeasured. One read for each round of rolls. A bulk with one new field gets 503 as a whole, also from a node that alone is cut off.
 
+A new field that is in the log all the same is now [overtaken](../overtaking.md).
+
 ## What is left
 
-Each has a test in `MetadataOutageTest` that is expected to fail.
+It has a test in `MetadataOutageTest` that is expected to fail.
 
 **A link whose commit is in doubt** still holds up its shard's consumers. The case that stops the members just as a group of shards rolls still meets one in some runs. A record names its segment, and that is the new one if the link has committed, and perhaps the old one if not. Naming either would trade the wait for a wrong answer.
 No small way is sound. Each was worked through on paper, and none was built:
@@ -34,8 +36,3 @@ No small way is sound. Each was worked through on paper, and none was built:
 | Hold writes until the link commits | The outage then stops writers in place of consumers |
 | Link at a position ahead of the tail | The same doubt returns when the tail gets there, and a takeover before that leaves a gap |
 | Announce the roll as a takeover does, and begin it only after that commit | Sound, it seems, but not small. The chain lacks an announced segment's start, so readers would have to get that from the writer. A takeover would have to end the old segment below its tail. A checkpoint of several blocks cannot be announced, and a cut would have to settle the announcement first |
-
-**A new field that is in the log** still stops its shard's other indexes: one from `_append` or the Java client, or from the first 1.5 s of an outage. Refusing those would stop a log that promises to take writes.
-Applying other indexes meanwhile needs a position for each index in checkpoints, snapshots and shared segments. Setting the record aside in a note needs no less, since two replicas at one position would then differ (O7), and share segments.
-Both ways were read through a second time, and neither was built. Holding an `_append` as a document write is held would be small, but breaks W3 for a feed whose index no indexer has made yet, and misses the Java client.
-Its searches no longer [need the metadata](../reads-without-metadata.md).

@@ -109,7 +109,7 @@ def three_failures(trial):
 
 
 def new_field_in_outage(trial):
-    """Without the metadata, an append brings one index a new field. Gets and fresh searches of another stop."""
+    """Without the metadata, an append brings one index a new field. Gets and fresh searches of another go on."""
     cluster, api = trial.boot(shards=1), trial.api
     for index in ("shop", "other"):
         api.insist("PUT", f"/{index}/_doc/1", {"n": 0})

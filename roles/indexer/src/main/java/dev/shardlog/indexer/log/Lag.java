@@ -1,5 +1,7 @@
 package dev.shardlog.indexer.log;
 
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -166,6 +168,11 @@ public final class Lag {
             cutOff = false;
             cutOffInProbe = false;
         }
+    }
+
+    public static boolean takesWrites(ClusterState state, int shard) {
+        Member owner = state.ownerOf(shard);
+        return owner != null && owner.up() && state.shard(shard).isOpen();
     }
 
     private void beginFault(boolean inBacklog) {

@@ -3,9 +3,7 @@ package dev.shardlog.indexer.replica;
 import static dev.shardlog.indexer.replica.FileGuard.done;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
-import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoredSegment;
@@ -151,7 +149,8 @@ public final class Replica implements LocalCopy {
     }
 
     public void tick() {
-        lag.watch(unread(), feeds::awaitsLog, this::takesWrites);
+        ClusterState state = around.metadata().state();
+        lag.watch(unread(), feeds::awaitsLog, shard -> Lag.takesWrites(state, shard));
         lag.update(searchable);
         waiters.check(closed);
         jobs.planMerges();
@@ -161,12 +160,6 @@ public final class Replica implements LocalCopy {
         if (!closed && store.hasUnusedFiles()) {
             loop.detach(run(workers.index(), done(store::deleteUnusedFiles)));
         }
-    }
-
-    private boolean takesWrites(int shard) {
-        ClusterState state = around.metadata().state();
-        Member owner = state.ownerOf(shard);
-        return owner != null && owner.up() && state.shard(shard).isOpen();
     }
 
     private void applyInTime() {
@@ -207,9 +200,9 @@ public final class Replica implements LocalCopy {
         applying = true;
         applySoon.restFor(ROUND_GAP);
         ClusterState state = around.metadata().state();
+        boolean outOfTurn = overtakes;
         boolean proposes = !proposals.isUnderWay();
         long mostPending = Math.min(isFull() ? Long.MAX_VALUE : mostPendingBytes(), memory.mostPendingBytes());
-        boolean outOfTurn = overtakes;
         Round round = gets.beginRound(works);
         step(
                 workers.apply(),
@@ -325,15 +318,8 @@ public final class Replica implements LocalCopy {
         return applied;
     }
 
-    /** What fills the memory that it has long waited for; empty if it has not. */
     public String lackOfMemory() {
-        List<String> aside =
-                store.setAside().stream().map(Names::nameOf).sorted().toList();
-        if (!aside.isEmpty()) {
-            return "the indexes have too many fields for this heap, so [" + aside.getFirst() + "]"
-                    + (aside.size() > 1 ? " and " + (aside.size() - 1) + " more" : "") + " cannot be searched here";
-        }
-        return memory.hasWaitedLong() ? "other partitions and requests fill the heap" : "";
+        return memory.lack();
     }
 
     public CompletableFuture<IndexerMessages.Found> get(IndexerMessages.GetDocument get) {

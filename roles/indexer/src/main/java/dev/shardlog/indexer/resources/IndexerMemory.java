@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.resources;
 
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.indexer.apply.Applier;
@@ -180,8 +181,19 @@ public final class IndexerMemory {
             return isFull() || waiting.stream().anyMatch(batch -> batch.part().equals(this));
         }
 
+        /** What fills the memory that it has long waited for; empty if it has not. */
+        public String lack() {
+            List<String> aside =
+                    store.setAside().stream().map(Names::nameOf).sorted().toList();
+            if (!aside.isEmpty()) {
+                return "the indexes have too many fields for this heap, so [" + aside.getFirst() + "]"
+                        + (aside.size() > 1 ? " and " + (aside.size() - 1) + " more" : "") + " cannot be searched here";
+            }
+            return hasWaitedLong() ? "other partitions and requests fill the heap" : "";
+        }
+
         /** Whether it has long been held up. Call it often. */
-        public boolean hasWaitedLong() {
+        boolean hasWaitedLong() {
             if (!isWaiting()) {
                 movedAwakeNs = loop.awakeNs();
             }
