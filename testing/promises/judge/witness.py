@@ -117,7 +117,7 @@ class Witness:
             return {key: value for key, value in record.items() if key not in ("segment", "backend")}
 
         def is_copy(record):
-            return record["segment"].split("-")[1] == "0"
+            return record["segment"].split("-")[1] == "0" or record["segment"].endswith("-archived")
 
         for read in self.events["read"]:
             shard = read["shard"]

@@ -1,5 +1,7 @@
 package dev.shardlog.objectlog;
 
+import dev.shardlog.objectlog.service.ServiceMessages.Spared;
+import dev.shardlog.objectlog.service.ServiceMessages.KeepSpare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
@@ -103,7 +105,8 @@ public final class ObjectLog {
         network.serve(SurveyUploads.class, new BucketSurvey(context, surveys)::of);
         spares = new SpareStore(context);
         network.serve(SurveySpares.class, request -> spares.survey(request.shard()));
-        SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
+        network.serve(KeepSpare.class, this::keepSpare);
+SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
         network.serve(ReadUploads.class, read -> watched(reader.read(read)));
         network.serve(ProbeUploader.class, probe -> pulse());
         Cleaner cleaner = new Cleaner(context, surveys, fetcher, () -> intake.defersCompaction());
@@ -131,8 +134,12 @@ public final class ObjectLog {
 
     /** From now on it takes its part in keeping a spare copy of that log, which is at most about a period behind. */
     public void keepSpareOf(ReleasedLog log, Duration period) {
-        packer = new SparePacker(context, spares, log, period);
-    }
+        packer = new SparePacker(context, spares, log, period); }
+
+private CompletableFuture<Spared> keepSpare(KeepSpare request) {
+if (packer == null) { throw Failure.retryable(context.presence().name() + " keeps no spare copies"); }
+return packer.keep(request);
+}
 
     /**
      * The prefixes of which one has a key in any bucket that holds these segments. Only open ones are asked for if there

@@ -1,5 +1,6 @@
 package dev.shardlog.bucket;
 
+import static dev.shardlog.runtime.Register.MOVING;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -26,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * label, and every copy that was made before that run is a wrong bucket from then on.
  */
 public final class BucketLabel {
-    /** Precedes the recorded id while the cluster moves to another bucket. No bucket has such a label. */
-    public static final String MOVING = "moving-";
 
     public static final String PREFIX = "_label/";
     private static final byte[] CONTENTS = {'S', 'L', 'L', 'B', 0, 0, 0, 1};

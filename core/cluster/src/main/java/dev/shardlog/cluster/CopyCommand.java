@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Destination;
 import dev.shardlog.log.Segment;
@@ -24,7 +25,6 @@ public sealed interface CopyCommand extends Command {
             }
             if (!draft.replaysOldLog()) {
                 requireNothingComing(draft.before);
-                LogArchive.checkDrainTo(draft.before, to);
                 if (Roster.isDismantled(draft.before, draft.before.backend(to))) {
                     throw Failure.conflict("backend '" + to + "' has too few servers left; add some first");
                 }
@@ -77,11 +77,16 @@ public sealed interface CopyCommand extends Command {
         }
     }
 
-    /** A durable copy replaces its original, unless a later copy has begun, or the drain has ended or turned elsewhere. */
+    /**
+     * A durable copy replaces its original, unless a later copy has begun, or the drain has ended or turned elsewhere.
+     *
+     * @param spared whether the bucket has the copy too. It loses the original, so brokers alone would have old writes otherwise
+     */
     @WireName("AdoptCopy")
-    record AdoptCopy(SegmentId segment, SegmentId copy, Destination at) implements CopyCommand {
-        @Override
-        public void applyTo(Draft draft) {
+    record AdoptCopy(SegmentId segment, SegmentId copy, Destination at, boolean spared) implements CopyCommand {
+public AdoptCopy(SegmentId segment, SegmentId copy, Destination at) { this(segment, copy, at, false); }
+
+@Override public void applyTo(Draft draft) {
             if (Roster.wroteToFormerBroker(draft, at.placement())) {
                 throw Failure.conflict("a broker has left since the copy was begun, or has restarted");
             }
@@ -91,7 +96,23 @@ public sealed interface CopyCommand extends Command {
                     && !draft.before.backend(original.backend()).drainsTo(at.backend())) {
                 throw Failure.conflict("'" + original.backend() + "' is no longer drained to '" + at.backend() + "'");
             }
-            draft.changeChain(segment.shard(), chain -> chain.adopt(segment, copy, at));
+            if (!spared && !draft.replaysOldLog() && LogArchive.covers(draft.before, at.backend())) {
+throw Failure.conflict("the archive was turned on, and lacks the copy"); }
+draft.changeChain(segment.shard(), chain -> chain.adopt(segment, copy, at));
         }
     }
+
+    /**
+     * A segment's spare packs replace it on brokers, if it is still due to leave them.
+     *
+     * @param asOf a version from before the packs were proved. The cluster may have another bucket since
+     */
+@WireName("AdoptSpare")
+record AdoptSpare(SegmentId stored, long asOf) implements CopyCommand {
+@Override public void applyTo(Draft draft) {
+if (!BucketRecord.isSameSince(draft.before, LogArchive.BACKEND, asOf)) { throw Failure.conflict("the bucket's label has changed"); }
+if (LogArchive.aged(draft.before, stored.shard()).stream().map(Segment::storedAs).noneMatch(stored::equals)) {
+throw Failure.conflict("segment " + stored + " is not due to leave the brokers"); }
+draft.changeChain(stored.shard(), chain -> chain.archive(stored, LogArchive.BACKEND));
+} }
 }

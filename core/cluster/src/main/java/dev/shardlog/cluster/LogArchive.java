@@ -1,55 +1,92 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.runtime.Failure;
+import dev.shardlog.cluster.status.BundledStore;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Periods;
+import dev.shardlog.runtime.Wire;
+import java.time.Duration;
+import java.util.List;
 
 /**
- * The setting {@code archive}. While it is on, the brokers' log is copied to the cluster's bucket.
- *
- * <p>It gains a recovery that loses at most a minute when every broker is lost, and keeps the log's history. It is off because it
- * raised the writes' p99 from 14-18 ms to 26-33, on a machine where the bucket shared the brokers' disk and cores. Turn it on
- * where the brokers could be lost together, and the writes have that to spare. See journal/brokers-packs.md.
+ * The settings {@code archive} and {@code broker_retention}. While the first is on, the brokers' log is copied to the cluster's
+ * bucket, and an ended segment leaves the brokers once the second has passed. See journal/brokers-packs.md.
  */
 public final class LogArchive {
-    /** Absent until it is first turned on, and empty while it is off again. */
+    /** The backend whose services keep the copy. */
+    public static final String BACKEND = "objects";
+
+    /** Absent until it is first turned off, and empty while it is off. */
     static final String KEY = "log-archive";
+
+    private static final String RETENTION_KEY = KEY + "/broker-retention";
+
+    /** A segment is open for up to an hour, so this leaves a quarter of an hour to move it within two. */
+    private static final Duration DEFAULT_RETENTION = Duration.ofMinutes(45);
 
     private LogArchive() {}
 
     public static boolean isOn(ClusterState state) {
         Stored stored = state.values().get(KEY);
-        return stored != null && stored.bytes().length > 0;
+        return stored == null || stored.bytes().length > 0;
     }
 
-    public static boolean hasBeenOn(ClusterState state) {
-        return state.values().containsKey(KEY);
+    public static long brokerRetentionMillis(ClusterState state) {
+        Stored stored = state.values().get(RETENTION_KEY);
+        return stored == null ? DEFAULT_RETENTION.toMillis() : Wire.decode(stored.bytes(), Long.class);
     }
 
-    /** A drain deletes each original from the bucket before its copy is packed, so brokers alone would have old writes. */
-    static void checkDrainTo(ClusterState state, String backend) {
-        if (isOn(state) && state.backend(backend).servedBy() == Role.BROKER) {
-            throw Failure.conflict(
-                    "a drain to '" + backend
-                            + "' takes history out of the bucket; set archive=off first, and on again once the drain has ended");
-        }
+    /** Whether what lies on this backend is copied. */
+    public static boolean covers(ClusterState state, String backend) {
+        return state.backend(backend).servedBy() == Role.BROKER && isKept(state);
     }
 
-    private static void requireNoDrainToBrokers(ClusterState state) {
-        for (BackendSpec spec : state.backends().values()) {
-            if (spec.servedBy() == Role.BROKER
-                    && !state.drainingInto(spec.name()).isEmpty()) {
-                throw Failure.conflict("a drain to '" + spec.name()
-                        + "' is taking history out of the bucket; wait for that drain, or cancel it first");
-            }
-        }
+    private static boolean isKept(ClusterState state) {
+        return isOn(state)
+                && state.members(Role.OBJECT_LOG).stream()
+                        .anyMatch(service -> service.backend().equals(BACKEND) && !state.isLeaving(service.name()));
+    }
+
+    /**
+     * Whether the bucket may have the only copy of a segment. A lone bundled store would lose it with one disk, and a backend
+     * that is drained or excluded may be about to be turned off.
+     */
+    public static boolean replacesBrokers(ClusterState state) {
+        return isKept(state)
+                && !state.backend(BACKEND).excluded()
+                && state.backend(BACKEND).drain() == null
+                && !(state.settings().expected(Role.OBJECT_STORE).size() == 1 && BundledStore.holds(state, BACKEND));
+    }
+
+    /** The segments that are due to leave the brokers. A takeover's checkpoint stays, so that writes never need the bucket. */
+    public static List<Segment> aged(ClusterState state, int shard) {
+        Chain chain = state.shard(shard).chain();
+        SegmentId young = SegmentAges.of(state).firstYoungerThan(brokerRetentionMillis(state), shard);
+        return chain.isRebuilding() || !replacesBrokers(state)
+                ? List.of()
+                : chain.beforeNewestCheckpoint().stream()
+                        .takeWhile(segment -> segment.id().compareTo(young) < 0)
+                        .filter(segment -> isCopied(state, segment))
+                        .toList();
+    }
+
+    /** One without a checkpoint holds no write. */
+    public static boolean isCopied(ClusterState state, Segment segment) {
+        return segment.checkpointed() && state.backend(segment.backend()).servedBy() == Role.BROKER;
     }
 
     static void set(Draft draft, boolean on) {
         if (on != isOn(draft.before)) {
-            if (on) {
-                requireNoDrainToBrokers(draft.before);
-            }
             draft.values().put(KEY, new Stored(draft.version(), new byte[on ? 1 : 0]));
             draft.note(0, "set the archive to " + (on ? "on" : "off"));
+        }
+    }
+
+    static void setBrokerRetention(Draft draft, long millis) {
+        if (millis != brokerRetentionMillis(draft.before)) {
+            draft.values().put(RETENTION_KEY, new Stored(draft.version(), Wire.encode(millis)));
+            draft.note(0, "set the brokers' retention to " + Periods.spell(millis));
         }
     }
 }

@@ -33,8 +33,12 @@ public record SegmentAges(ClusterState state, long nowMillis) {
 
     /** The retention of every segment before this one has passed. */
     public SegmentId firstRetained(int shard) {
-        Map.Entry<String, Stored> sample =
-                expiredMillis() < 0 ? null : samples().floorEntry(keyOf(expiredMillis()));
+return firstYoungerThan(state.settings().retentionMillis(), shard);
+}
+
+/** Every segment before this one ended at least so long ago. */
+SegmentId firstYoungerThan(long ageMillis, int shard) {
+Map.Entry<String, Stored> sample = nowMillis < ageMillis ? null : samples().floorEntry(keyOf(nowMillis - ageMillis));
         return sample == null ? new SegmentId(shard, 0, 0) : openIn(sample.getValue(), shard);
     }
 
@@ -49,8 +53,10 @@ public record SegmentAges(ClusterState state, long nowMillis) {
     }
 
     /** Whether the retention of some ended segment has yet to pass. */
-    public boolean isAnyRetained() {
-        return hasUnsampledEnd() || (!samples().isEmpty() && timeOf(samples().lastKey()) > expiredMillis());
+    public boolean isAnyRetained() { return isAnyYoungerThan(state.settings().retentionMillis()); }
+
+public boolean isAnyYoungerThan(long ageMillis) {
+return hasUnsampledEnd() || (!samples().isEmpty() && timeOf(samples().lastKey()) > nowMillis - ageMillis);
     }
 
     /** Commits the elapsed time, with a sample if a segment has ended since the last. */

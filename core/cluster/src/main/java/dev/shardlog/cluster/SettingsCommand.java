@@ -20,14 +20,14 @@ public sealed interface SettingsCommand extends Command {
             @Nullable Boolean changes,
             @Nullable Boolean thrifty,
             @Nullable Boolean compression,
-            @Nullable Boolean archive)
+            @Nullable Boolean archive, @Nullable Long brokerRetentionMillis)
             implements SettingsCommand {
         public Configure(
                 @Nullable Integer format,
                 @Nullable Long retentionMillis,
                 @Nullable Integer replicas,
                 @Nullable Integer partitions) {
-            this(format, retentionMillis, replicas, partitions, null, null, null, null);
+            this(format, retentionMillis, replicas, partitions, null, null, null, null, null);
         }
 
         public Configure(@Nullable Integer format, @Nullable Long retentionMillis) {
@@ -35,8 +35,9 @@ public sealed interface SettingsCommand extends Command {
         }
 
         public static Configure archiving(boolean on) {
-            return new Configure(null, null, null, null, null, null, null, on);
-        }
+            return new Configure(null, null, null, null, null, null, null, on, null); }
+
+public static Configure retainingOnBrokers(long millis) { return new Configure(null, null, null, null, null, null, null, null, millis); }
 
         @Override
         public void applyTo(Draft draft) {
@@ -57,8 +58,8 @@ public sealed interface SettingsCommand extends Command {
                 Economy.setCompression(draft, compression);
             }
             if (archive != null) {
-                LogArchive.set(draft, archive);
-            }
+                LogArchive.set(draft, archive); }
+if (brokerRetentionMillis != null) { LogArchive.setBrokerRetention(draft, brokerRetentionMillis); }
             if (replicas != null || partitions != null) {
                 arrange(
                         draft,

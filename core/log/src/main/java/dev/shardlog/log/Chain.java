@@ -253,9 +253,26 @@ public record Chain(
     public Chain relocate(SegmentId id, Placement from, Placement to) {
         Segment segment = storedAs(id);
         return segment != null && segment.end() != null && segment.placement().equals(from)
-                ? with(segment.on(to))
-                : this;
-    }
+                ? with(segment.on(to)) : this; }
+
+/** Lets a backend's spare copy of an ended segment take its place, under the same id. */
+public Chain archive(SegmentId id, String backend) {
+Segment segment = storedAs(id);
+return segment != null && segment.end() != null ? with(segment.movedTo(new Destination(backend, Placement.SPARE))) : this;
+}
+
+/** Whether the segment that is stored under this id has given way to its spare copy. */
+public boolean isArchived(SegmentId id) {
+Segment segment = storedAs(id);
+return segment != null && segment.placement().equals(Placement.SPARE);
+}
+
+/** The segments that no takeover reads. */
+public List<Segment> beforeNewestCheckpoint() {
+int newest = Math.max(0, segments.size() - 1);
+while (newest > 0 && !segments.get(newest).checkpointed()) { newest--; }
+return segments.subList(0, newest);
+}
 
     /**
      * Drops the segments that come before {@code keep} and end at or below {@code needed}. The newest durable
@@ -263,14 +280,10 @@ public record Chain(
      * that a consumer has yet to cross.
      */
     public Chain trim(SegmentId keep, long needed) {
-        int newestCheckpoint = segments.size() - 1;
-        while (newestCheckpoint > 0 && !segments.get(newestCheckpoint).checkpointed()) {
-            newestCheckpoint--;
-        }
         int passed = Math.min(
                 countWhile(segment -> segment.id().compareTo(keep) < 0),
                 countWhile(segment -> segment.start() <= needed) - 1);
-        int dropped = Math.min(passed, newestCheckpoint);
+        int dropped = Math.min(passed, beforeNewestCheckpoint().size());
         return dropped <= 0 || rebuild != null
                 ? this
                 : new Chain(epoch, copies, List.copyOf(segments.subList(dropped, segments.size())), announced, null);

@@ -69,12 +69,15 @@ public record Segment(
         return 1 + extraBlocks;
     }
 
-    /** The id under which its backend holds it, which is also the one that users see. */
+    /** The id under which its backend holds it. */
     public SegmentId storedAs() {
         return copy == null ? id : copy;
     }
 
-    public long offsetOf(long position) {
+    /** What users see. It changes when the segment moves, so that a name has one backend for ever. */
+public String label() { return storedAs() + (placement.equals(Placement.SPARE) ? "-archived" : ""); }
+
+public long offsetOf(long position) {
         return position - start + openingLength();
     }
 

@@ -1,5 +1,7 @@
 package dev.shardlog.loglet;
 
+import java.util.concurrent.CompletableFuture;
+import dev.shardlog.runtime.Done;
 import java.util.List;
 
 /** The part of another backend's log that a backend should keep a spare copy of: see {@link Backend#spares}. */
@@ -10,11 +12,23 @@ public interface ReleasedLog {
     /** Whether a copy is wanted now. */
     boolean isWanted();
 
-    /** Whether one has ever been, so that there may be something to clean up. */
-    boolean hasBeenWanted();
+    
 
     int shards();
 
     /** Oldest first. */
     List<Part> partsOf(int shard);
+
+/** The ended ones that their backend has kept for long enough, oldest first. */
+List<Part> agedOf(int shard);
+
+/** A drain's copy, which is durable, and not yet part of the log. */
+Part copyOn(String backend, SegmentId id, Placement placement, long length);
+
+    /**
+     * Makes the spare copy of an aged segment the only one.
+     *
+     * @param asOf the {@link Registry#version} from before that copy was found whole
+     */
+CompletableFuture<Done> replaceBySpare(SegmentId id, long asOf);
 }

@@ -1,5 +1,7 @@
 package dev.shardlog.coordinator;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import dev.shardlog.cluster.LogArchive;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.BackendSpec;
@@ -126,7 +128,7 @@ final class Drainer {
             loop.when(
                     metadata.commit(new CopyCommand.BeginCopy(id))
                             .thenCompose(granted -> SegmentCopy.run(loop, memory, backends, segment, id, to, rate))
-                            .thenCompose(copied -> adopt(segment, id, to, to.placement())),
+                            .thenCompose(copied -> spare(segment, id, to)).thenCompose(spared -> adopt(segment, id, to, to.placement(), spared)),
                     adopted -> {
                         trouble = "";
                         turns.forgetFailures();
@@ -146,12 +148,21 @@ final class Drainer {
         }
     }
 
+    /** Waits until the bucket has a copy too, if it should, and gives whether it does. */
+private CompletableFuture<Boolean> spare(Segment original, SegmentId copy, Destination to) {
+ClusterState state = metadata.state();
+if (!LogArchive.covers(state, to.backend()) || !state.backend(original.backend()).drainsTo(to.backend())) { return completedFuture(false); }
+return backends.apply(LogArchive.BACKEND).keepSpare(to.backend(), copy, to.placement(), requireNonNull(original.end()).length())
+.exceptionally(error -> { throw Failure.retryable("the bucket must have it too, unless archive=off: " + Failure.of(error).getMessage()); })
+.thenCompose(whole -> whole ? completedFuture(true) : spare(original, copy, to));
+}
+
     /**
      * A broker that has restarted may have lost what it confirmed, so the metadata refuses the copy. It is then sealed and
      * counted, which gives each block its second copy again, and offered in the name of the runs that were there for that.
      */
-    private CompletableFuture<ClusterState> adopt(Segment original, SegmentId copy, Destination to, Placement runs) {
-        return metadata.commit(new CopyCommand.AdoptCopy(original.id(), copy, new Destination(to.backend(), runs)))
+    private CompletableFuture<ClusterState> adopt(Segment original, SegmentId copy, Destination to, Placement runs, boolean spared) {
+        return metadata.commit(new CopyCommand.AdoptCopy(original.id(), copy, new Destination(to.backend(), runs), spared))
                 .exceptionallyCompose(error -> {
                     Placement latest = latestRuns(runs);
                     if (Failure.of(error).kind() != Failure.Kind.CONFLICT || latest.equals(runs)) {
@@ -164,7 +175,7 @@ final class Drainer {
                                 if (tail != requireNonNull(original.end()).length()) {
                                     throw Failure.conflict("brokers have lost a part of it");
                                 }
-                                return adopt(original, copy, to, latest);
+                                return adopt(original, copy, to, latest, spared);
                             });
                 });
     }

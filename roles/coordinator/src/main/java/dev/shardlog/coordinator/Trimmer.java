@@ -1,5 +1,6 @@
 package dev.shardlog.coordinator;
 
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
@@ -21,9 +22,10 @@ final class Trimmer {
     Optional<Command> count(ClusterState state, long nowNs) {
         long nowMillis = elapsed.count(state, nowNs);
         long stepMillis = nowMillis - ElapsedTime.millis(state);
-        boolean isDue = stepMillis >= ElapsedTime.PERIOD.toMillis()
+        long onBrokersMillis = LogArchive.brokerRetentionMillis(state);
+boolean isDue = stepMillis >= ElapsedTime.PERIOD.toMillis()
                 || (stepMillis > state.settings().retentionMillis() / SegmentAges.PRECISION
-                        && SegmentAges.of(state).isAnyRetained());
+                        && SegmentAges.of(state).isAnyRetained()) || (stepMillis > onBrokersMillis / SegmentAges.PRECISION && SegmentAges.of(state).isAnyYoungerThan(onBrokersMillis));
         return isDue && state.isCreated() ? Optional.of(new SegmentAges(state, nowMillis).commit()) : Optional.empty();
     }
 

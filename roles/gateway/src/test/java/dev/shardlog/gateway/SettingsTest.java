@@ -75,8 +75,7 @@ final class SettingsTest {
         assertThat(served.api.settings().join())
                 .isEqualTo(new SettingList(
                         Map.of(
-                                "archive",
-                                "off",
+                                "archive", "on", "broker_retention", "45m",
                                 "compression",
                                 "false",
                                 "format",
@@ -92,8 +91,7 @@ final class SettingsTest {
                         .join()
                         .settings())
                 .isEqualTo(Map.of(
-                        "archive",
-                        "off",
+                        "archive", "on", "broker_retention", "45m",
                         "compression",
                         "false",
                         "format",
@@ -113,7 +111,9 @@ final class SettingsTest {
         assertThat(served.<String>look(
                         cluster -> cluster.state.history().getLast().what()))
                 .isEqualTo("set the retention to 7d");
-        assertThat(served.api.set(Map.of("archive", "on")).join().settings()).containsEntry("archive", "on");
+        set("{'broker_retention': 'never'}").isRefusal(400, "'broker_retention' must be a period");
+Map<String, String> changed = Map.of("archive", "off", "broker_retention", "3h");
+assertThat(served.api.set(changed).join().settings()).containsAllEntriesOf(changed);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.TimelineJump;
 import dev.shardlog.cluster.status.Losses;
@@ -67,7 +68,7 @@ public final class ChainWatch implements Consumer<ClusterState> {
                     new Linked(timeline, segment.id()), segment, (known, seen) -> known.end() == null ? seen : known);
             History.check(
                     first.start() == segment.start()
-                            && keepsBackend(backends, segment, timeline > 0)
+                            && keepsBackend(backends, segment)
                             && (segment.end() == null || segment.end().equals(first.end())),
                     "a segment has one end and one backend",
                     shard,
@@ -85,11 +86,10 @@ public final class ChainWatch implements Consumer<ClusterState> {
         History.check(chain.segments().isEmpty() || next == -1, "the last segment is open", shard, next);
     }
 
-    /** Only a recovery may change it, and only from brokers to the spare packs. */
-    static boolean keepsBackend(Map<SegmentId, String> backends, Segment segment, boolean isRecovered) {
-        boolean isSpare = segment.backend().equals(SimCluster.OBJECTS)
-                && segment.placement().holders().getFirst().incarnation() == Keys.SPARE;
-        String written = isSpare && isRecovered ? SimCluster.BROKERS : segment.backend();
+/** It changes only from brokers to the spare packs. */
+static boolean keepsBackend(Map<SegmentId, String> backends, Segment segment) {
+boolean isSpare = segment.backend().equals(SimCluster.OBJECTS) && segment.placement().equals(Placement.SPARE);
+String written = isSpare && segment.end() != null ? SimCluster.BROKERS : segment.backend();
         return backends.computeIfAbsent(segment.storedAs(), id -> written).equals(written);
     }
 

@@ -37,11 +37,7 @@ final class DisasterTrial {
         return disasters.story();
     }
 
-    /** @param archivesLog whether the brokers' log is copied to the bucket */
-    void run(boolean archivesLog) {
-        if (archivesLog) {
-            cluster.world().await(clients.commit(SettingsCommand.Configure.archiving(true)));
-        }
+    void run() {
         SimConsumer live = clients.consumer("live", true).follow().commit();
         SimConsumer last = clients.consumer("last", true);
         if (random.nextBoolean()) {

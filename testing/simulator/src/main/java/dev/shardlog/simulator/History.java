@@ -96,7 +96,7 @@ public final class History {
                 Segment segment = page.segment();
                 String label = segment.id().toString();
                 check(
-                        ChainWatch.keepsBackend(backends, segment, recoveries > 0),
+                        ChainWatch.keepsBackend(backends, segment),
                         "one backend holds it",
                         shard,
                         record.position());

@@ -1,5 +1,7 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.testkit.SimBucket;
@@ -49,7 +51,12 @@ public final class Simulation {
         return seed / 10 % 2 == 0 && name.startsWith("indexer-") ? "search" : name;
     }
 
-    /** Throws an {@link AssertionError} that tells the story, if any promise is broken. */
+    /** Of eleven seeds, five move each segment to the bucket as soon as it has ended, and three copy nothing there. */
+private static Optional<Command> archiveOf(long seed) {
+return seed % 11 < 5 ? Optional.of(SettingsCommand.Configure.retainingOnBrokers(1)) : seed % 11 < 8 ? Optional.of(SettingsCommand.Configure.archiving(false)) : Optional.empty();
+}
+
+/** Throws an {@link AssertionError} that tells the story, if any promise is broken. */
     public static Summary run(long seed) {
         return run(seed, false);
     }
@@ -88,14 +95,15 @@ public final class Simulation {
             cluster.bucket().setListingLag(Duration.ZERO, Duration.ofSeconds(random.nextInt(3) * 5L));
             cluster.awaitGreen();
             Clients clients = new Clients(cluster);
-            if (feeds) {
+            archiveOf(seed).ifPresent(setting -> world.await(clients.commit(setting)));
+if (feeds) {
                 clients.namedFeed();
                 clients.namedFeed();
             }
             if (seed >= FIRST_WITH_DISASTERS) {
                 DisasterTrial trial = new DisasterTrial(cluster, clients, Disasters.Kind.of(seed));
                 story = trial.story();
-                trial.run(seed % 2 == 0);
+                trial.run();
                 return new Summary(
                         world.trace(), clients.history().ackedWrites(), chains.segments(), story.size(), false);
             }

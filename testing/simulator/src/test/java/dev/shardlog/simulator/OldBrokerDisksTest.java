@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.cluster.SettingsCommand;
 import static dev.shardlog.simulator.ClusterRecoveryTest.ANY_LOSS;
 import static dev.shardlog.simulator.ClusterRecoveryTest.NO_LOSS;
 import static dev.shardlog.simulator.ClusterRecoveryTest.losing;
@@ -80,8 +81,8 @@ final class OldBrokerDisksTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void anOldSegmentThatTwoRewoundBrokersLackDoesNotPassForCleanedUp(boolean acceptsLoss) {
-        Scene scene = withShortRetentionAndAConsumer(OBJECTS);
+    void anOldSegmentThatTwoRewoundBrokersLackDoesNotPassForCleanedUp(boolean acceptsLoss) { Scene scene = withShortRetentionAndAConsumer(OBJECTS);
+scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
         Consumer<StoppedCluster> rewind = copyTwoBrokersAndKillTheThird(scene);
         writeAcrossSwitchesAndWait(scene, BROKERS, OBJECTS);
         StoppedCluster stopped = losing(scene, Role.METADATA);

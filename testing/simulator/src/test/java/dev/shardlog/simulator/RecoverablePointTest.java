@@ -27,6 +27,8 @@ class RecoverablePointTest {
 
     @Test
     void theAgeIsUnknownAfterADrainToBrokersOrARestart() {
+scene.ask("PUT /_log/settings", "{'archive':'off'}");
+
         var noSnapshots = scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
         scene.switchTo(SimCluster.OBJECTS);
         scene.world.runFor(Duration.ofSeconds(3));
@@ -59,6 +61,8 @@ class RecoverablePointTest {
 
     @Test
     void writesThatCameWhileTheIndexersSleptHaveTheirTrueAge() {
+scene.ask("PUT /_log/settings", "{'archive':'off'}");
+
         assertThat(ageAfter(Duration.ofSeconds(5))).isLessThan(2000);
         scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
         scene.cluster
@@ -81,6 +85,8 @@ class RecoverablePointTest {
 
     @Test
     void theRecoverableAgeGrowsUntilASnapshotHasTheWrites() {
+scene.ask("PUT /_log/settings", "{'archive':'off'}");
+
         assertThat(ageAfter(Duration.ofSeconds(20))).isLessThan(2000);
         var refusal = scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
         scene.feedFor("shop", 2);

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 final class SparePacksTest {
     private static Scene archiving(Scene scene) {
-        scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(true)));
         scene.runMillis(3000);
         return scene;
     }
@@ -83,34 +82,47 @@ final class SparePacksTest {
         ApiClients.requireAgreement(shop, 0);
     }
 
-    @Test
-    void noDrainTakesHistoryOutOfTheBucketWhileItIsArchived() {
-        Scene scene = written(OBJECTS, 0);
-        scene.switchTo(BROKERS);
-        Command drain = new CopyCommand.StartDrain(OBJECTS, BROKERS, 1);
-        assertThatThrownBy(() -> scene.cluster.state().apply(drain)).hasMessageContaining("set archive=off");
+@Test
+void aDrainToBrokersTakesNoHistoryOutOfTheBucket() {
+Scene scene = written(OBJECTS, 0);
+scene.switchTo(BROKERS);
+SimBucket.Rule refused = scene.cluster.bucket().refuse(call -> call.key().startsWith(Keys.SPARES));
+drainToBrokers(scene);
+scene.runMillis(10_000);
+assertThat(scene.cluster.state().isInUse(OBJECTS)).isTrue();
+assertThat(scene.cluster.trouble().toString()).contains("unless archive=off");
 
-        ClusterState draining = scene.cluster
-                .state()
-                .apply(SettingsCommand.Configure.archiving(false))
-                .apply(drain);
-        assertThatThrownBy(() -> draining.apply(SettingsCommand.Configure.archiving(true)))
-                .hasMessageContaining("wait for that drain");
-    }
+refused.lift();
+scene.until("the copy's adoption", () -> !scene.cluster.state().isInUse(OBJECTS));
+refused = scene.cluster.bucket().refuse(call -> call.key().startsWith(Keys.SPARES));
+scene.runMillis(10_000);
+StoppedCluster stopped = losing(scene, Role.values());
+refused.lift();
+stopped.recover(ANY_LOSS);
+start(scene, stopped);
 
-    @Test
-    void historyThatWasDrainedToBrokersIsArchivedAfterwards() {
-        Scene scene = ClusterRecoveryTest.written(OBJECTS, 0);
-        scene.switchTo(BROKERS);
-        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
-        scene.until(
-                "the drain's end", () -> scene.cluster.state().backend(OBJECTS).drain() == null);
-        write(archiving(scene), 2);
-        loseEveryDisk(scene);
+assertThat(scene.shard(0).chain().head()).isZero();
+assertThat(gapStarts(scene)).containsExactly(1L);
+}
 
-        assertThat(scene.shard(0).chain().head()).isZero();
-        assertThat(gapStarts(scene)).containsExactly(3L);
-    }
+private static void drainToBrokers(Scene scene) {
+scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
+}
+
+@Test
+void historyThatWasDrainedWhileTheArchiveWasOffIsArchivedAfterwards() {
+Scene scene = ClusterRecoveryTest.written(OBJECTS, 0);
+scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
+scene.switchTo(BROKERS);
+drainToBrokers(scene);
+scene.until("the drain's end", () -> scene.cluster.state().backend(OBJECTS).drain() == null);
+scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(true)));
+write(scene, 2);
+loseEveryDisk(scene);
+
+assertThat(scene.shard(0).chain().head()).isZero();
+assertThat(gapStarts(scene)).containsExactly(3L);
+}
 
     @Test
     void aResendGetsItsFirstPositionAfterTwoSuchLosses() {
@@ -175,17 +187,6 @@ final class SparePacksTest {
 
         loseEveryDisk(scene);
         assertThat(gapStarts(scene)).containsExactly(1L);
-    }
-
-    @Test
-    void byDefaultTheBucketIsNotEvenAsked() {
-        Scene scene = new Scene(1, BROKERS);
-        scene.cluster.bucket().refuse(call -> {
-            assertThat(call.key()).doesNotStartWith(Keys.SPARES);
-            return false;
-        });
-        write(scene, 5);
-        assertThat(scene.cluster.bucket().keys(Keys.SPARES)).isEmpty();
     }
 
     @Test

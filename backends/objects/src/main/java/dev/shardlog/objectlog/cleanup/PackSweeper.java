@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog.cleanup;
 
+import java.util.function.BinaryOperator;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.FolderWalk;
 import dev.shardlog.loglet.Fate;
@@ -48,8 +49,8 @@ public final class PackSweeper {
         this.store = context.queue(LISTINGS_PER_ROUND);
     }
 
-    public void watch(SegmentId last) {
-        watched.merge(last.shard(), last, (one, other) -> one.compareTo(other) <= 0 ? one : other);
+    /** One that is dead already goes first, since a drain's copy sorts before the segments that it outlives. */
+public void watch(SegmentId last) { watched.merge(last.shard(), last, BinaryOperator.minBy(Comparator.comparing((SegmentId id) -> !isDead(id)).thenComparing(Comparator.naturalOrder())));
     }
 
     /** Starts looking for the oldest pack of every shard. */

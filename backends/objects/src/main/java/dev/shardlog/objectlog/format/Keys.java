@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
  * log/packs/SHARD/STOP-START-NONCE-INCARNATION
  *                                       a pack; STOP and START are each EPOCH-NUMBER-OFFSET. Before 0.4.0 it named no incarnation
  * brokers/SHARD/STOP-START-NONCE-0      a spare pack, of one segment that was written to brokers
+ * log/mark                              put before spare packs replace a segment, so that the bucket counts as holding new data
  * fences/INCARNATION                    never deleted
  * copied/INCARNATION                    how far its open segments were stored when the bucket was moved; never deleted
  * probe                                 put by a stalled service, to learn that the store is back
@@ -31,6 +32,7 @@ public final class Keys {
     public static final long SPARE = 0;
 
     public static final String PROBE = "probe";
+public static final String MARK = "log/mark";
 
     private static final HexFormat HEX = HexFormat.of();
     private static final String INT = "([0-7][0-9a-f]{7})";
@@ -110,7 +112,14 @@ public final class Keys {
         return packs(shard) + HEX.toHexDigits(0) + "-";
     }
 
-    /** The table's sequence is a nonce, since two services may pack the same range differently. */
+    public static boolean isCopy(SegmentId segment) { return segment.epoch() == 0; }
+
+/** Starts the keys of a segment's spare packs. */
+public static String sparesOf(SegmentId segment) {
+return packs(SPARES, segment.shard()) + HEX.toHexDigits(segment.epoch()) + "-" + HEX.toHexDigits(segment.number()) + "-";
+}
+
+/** The table's sequence is a nonce, since two services may pack the same range differently. */
     public static String pack(Table table, long incarnation) {
         Table.Run first = table.runs().getFirst();
         Table.Run last = table.runs().getLast();

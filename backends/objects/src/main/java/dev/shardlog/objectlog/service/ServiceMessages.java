@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog.service;
 
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
 import dev.shardlog.runtime.Compact;
@@ -57,7 +58,14 @@ public final class ServiceMessages {
     @WireName("objects.survey-spares")
     public record SurveySpares(int shard) implements Request<Survey> {}
 
-    /** Where a sealed segment stops. */
+    /** See {@link dev.shardlog.loglet.Backend#keepSpare}. */
+@WireName("objects.keep-spare")
+public record KeepSpare(String backend, SegmentId segment, Placement placement, long length) implements Request<Spared> {}
+
+/** Whether the bucket has all of a segment. */
+public record Spared(boolean whole) {}
+
+/** Where a sealed segment stops. */
     public record Tail(long offset) {
         public static final Tail DEAD = new Tail(-1);
     }

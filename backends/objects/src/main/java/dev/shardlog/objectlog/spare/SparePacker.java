@@ -1,5 +1,13 @@
 package dev.shardlog.objectlog.spare;
 
+import dev.shardlog.objectlog.service.ServiceMessages.Spared;
+import dev.shardlog.objectlog.service.ServiceMessages.KeepSpare;
+import static java.util.stream.Collectors.toCollection;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.TreeSet;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
@@ -40,20 +48,27 @@ public final class SparePacker {
 
     private static final Logger LOG = LoggerFactory.getLogger(SparePacker.class);
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
-    private static final int TURNS_AT_ONCE = 4;
-
-    /** Small, since a broker answers on the loop that also confirms appends. */
-    private static final int READ_BYTES = 1 << 20;
+    private static final int TURNS_AT_ONCE = 24;
 
     /** A new listing finds the packs that landed late, and those that the bucket has lost. */
     private static final int TURNS_PER_LISTING = 120;
 
     private static final class ShardCopy {
         final int shard;
-        Map<SegmentId, Long> lengths = new HashMap<>();
+        Map<SegmentId, Long> lengths = new TreeMap<>();
         int turnsUntilListing;
         long dueNs;
-        boolean running;
+
+/** When its next regular turn is. One more may come before that. */
+long phaseNs;
+
+boolean running;
+boolean failing;
+
+/** The segments that its latest turn saw, and when that began. */
+@Nullable Set<SegmentId> seen;
+
+long seenNs;
 
         /** The bucket has all that was released before this, or the shard was gained then. */
         long wholeAsOfNs;
@@ -64,7 +79,7 @@ public final class SparePacker {
         ShardCopy(int shard, long nowNs, long dueNs) {
             this.shard = shard;
             this.wholeAsOfNs = nowNs;
-            this.dueNs = dueNs;
+            this.dueNs = dueNs; this.phaseNs = dueNs;
         }
     }
 
@@ -75,14 +90,12 @@ public final class SparePacker {
     private final SpareStore store;
     private final PackSweeper sweeper;
     private final CleanupFailures failures;
-    private final long packBytes;
-
-    /** The last block of a pack may be far larger than a pack should be. */
-    private final MemoryQueue memory;
+    private final SpareMover mover;
 
     private final Map<Integer, ShardCopy> shards = new TreeMap<>();
     private int running;
     private boolean sweeps;
+private boolean isDealt;
 
     public SparePacker(ServiceContext context, SpareStore store, ReleasedLog log, Duration period) {
         this.context = context;
@@ -92,16 +105,14 @@ public final class SparePacker {
         this.store = store;
         this.sweeper = new PackSweeper(context, Keys.SPARES);
         this.failures = new CleanupFailures(loop);
-        this.packBytes =
-                Math.min(context.tuning().objectBytes(), context.tuning().shareBytes() / (TURNS_AT_ONCE + 1));
-        this.memory = new MemoryQueue(loop, context.tuning().shareBytes());
-    }
+this.mover = new SpareMover(context, store, log, sweeper, period);
+}
 
-    /** Call it a few times a second. It does nothing in a cluster that has never wanted a copy. */
-    public void tick() {
-        if (!log.hasBeenWanted()) {
-            return;
-        }
+/** See {@link dev.shardlog.loglet.Backend#keepSpare}. */
+public CompletableFuture<Spared> keep(KeepSpare request) { return mover.keep(request); }
+
+/** Call it a few times a second. */
+public void tick() {
         deal();
         if (!log.isWanted()) {
             shards.values().forEach(copy -> copy.wasWhole = false);
@@ -121,14 +132,14 @@ public final class SparePacker {
                 .orElse(0);
         Map<String, Long> figures = new TreeMap<>();
         figures.put(Condition.LOG_ARCHIVE_LAG_MILLIS, Duration.ofNanos(lagNs).toMillis());
-        if (shards.values().stream().anyMatch(copy -> !copy.wasWhole)) {
+        if (!isDealt || shards.values().stream().anyMatch(copy -> !copy.wasWhole)) {
             figures.put(Condition.LOG_ARCHIVE_LAG_MILLIS + Condition.UNSURE, 1L);
         }
         return log.isWanted() ? figures : Map.of();
     }
 
     public List<String> problems() {
-        return failures.problems();
+        return Stream.concat(failures.problems().stream(), mover.problems().stream()).toList();
     }
 
     private void sweep() {
@@ -143,12 +154,22 @@ public final class SparePacker {
                 .sorted()
                 .toList();
         int own = services.indexOf(context.presence().name());
-        shards.keySet().removeIf(shard -> own < 0 || shard % services.size() != own);
-        for (int shard = own; own >= 0 && shard < log.shards(); shard += services.size()) {
-            long dueNs = loop.nowNs() + period.toNanos() / log.shards() * shard;
-            shards.computeIfAbsent(shard, gained -> new ShardCopy(gained, loop.nowNs(), dueNs));
-        }
-    }
+isDealt = own >= 0;
+for (int shard : List.copyOf(shards.keySet())) {
+if (!isDealt || shard % services.size() != own) { shards.remove(shard); mover.leave(shard); }
+}
+for (int shard = own; isDealt && shard < log.shards(); shard += services.size()) {
+shards.computeIfAbsent(shard, gained -> new ShardCopy(gained, loop.nowNs(), firstTurnNs(gained)));
+}
+}
+
+/** Phases go by the wall clock, so an heir keeps them. A turn that was due a moment ago may have been missed, and is taken now. */
+private long firstTurnNs(int shard) {
+long periodNs = period.toNanos();
+long missedNs = periodNs / 3;
+long wallNs = Math.floorMod(loop.wallMicros(), periodNs / 1000) * 1000;
+return loop.nowNs() - missedNs + Math.floorMod(periodNs / log.shards() * shard - wallNs + missedNs, periodNs);
+}
 
     private void startTurns() {
         shards.values().stream()
@@ -162,24 +183,32 @@ public final class SparePacker {
     private void startTurn(ShardCopy copy) {
         running++;
         copy.running = true;
-        copy.dueNs += period.toNanos() * (1 + (loop.nowNs() - copy.dueNs) / period.toNanos());
-        CompletableFuture<Done> turn = listIfDue(copy).thenCompose(done -> log.isWanted() ? catchUp(copy) : Done.now());
-        loop.when(turn, done -> endTurn(copy), failure -> {
-            LOG.debug("cannot copy shard {} to the bucket: {}", copy.shard, failure.getMessage());
-            endTurn(copy);
-        });
-    }
+copy.phaseNs += period.toNanos() * (1 + Math.floorDiv(loop.nowNs() - copy.phaseNs, period.toNanos()));
+copy.dueNs = copy.phaseNs;
+CompletableFuture<Done> turn = listIfDue(copy).thenCompose(done -> log.isWanted() ? look(copy) : Done.now());
+loop.when(turn, done -> { copy.failing = false; endTurn(copy); }, failure -> {
+LOG.debug("cannot copy shard {} to the bucket: {}", copy.shard, failure.getMessage());
+if (!copy.failing) { returnWithin(copy, period.dividedBy(6)); }
+copy.failing = true;
+endTurn(copy);
+});
+}
+
+private void returnWithin(ShardCopy copy, Duration most) {
+copy.dueNs = loop.nowNs() + Math.min(copy.phaseNs - loop.nowNs(), most.toNanos());
+}
 
     private void endTurn(ShardCopy copy) {
         running--;
         copy.running = false;
+if (copy.equals(shards.get(copy.shard))) { mover.visit(copy.shard); }
         loop.execute(this::startTurns);
     }
 
     private CompletableFuture<Done> listIfDue(ShardCopy copy) {
-        if (copy.turnsUntilListing-- > 0) {
-            return Done.now();
-        }
+        return copy.turnsUntilListing-- > 0 ? Done.now() : list(copy); }
+
+private CompletableFuture<Done> list(ShardCopy copy) {
         return store.lengths(copy.shard).thenApply(listed -> {
             listed.keySet().forEach(sweeper::watch);
             copy.lengths = listed;
@@ -188,11 +217,29 @@ public final class SparePacker {
         });
     }
 
-    /** A segment that cannot be read does not keep later ones from the bucket. */
-    private CompletableFuture<Done> catchUp(ShardCopy copy) {
-        long startNs = loop.nowNs();
-        List<Part> parts = log.partsOf(copy.shard);
-        copy.lengths.keySet().retainAll(parts.stream().map(Part::id).collect(toSet()));
+private CompletableFuture<Done> look(ShardCopy copy) {
+long startNs = loop.nowNs();
+List<Part> parts = log.partsOf(copy.shard);
+Set<SegmentId> ids = parts.stream().map(Part::id).collect(toCollection(TreeSet::new));
+Set<SegmentId> earlier = copy.seen;
+long earlierNs = copy.seenNs;
+copy.seen = ids;
+copy.seenNs = startNs;
+copy.lengths.keySet().forEach(sweeper::watch);
+copy.lengths.keySet().retainAll(ids);
+if (context.registry().retention().compareTo(period) < 0 && (earlier == null || Collections.disjoint(earlier, ids))) {
+// Cleanup outruns the turns, so the log has nothing from before the last. If it stops, the next turn copies all.
+if (earlier != null) { copy.wholeAsOfNs = earlierNs; copy.wasWhole = true; }
+returnWithin(copy, period.dividedBy(2));
+return Done.now();
+}
+// A drain's copy was packed before it joined the log.
+boolean hasNewCopy = ids.stream().anyMatch(id -> Keys.isCopy(id) && !copy.lengths.containsKey(id));
+return (hasNewCopy ? list(copy) : Done.now()).thenCompose(done -> catchUp(copy, parts, startNs));
+}
+
+/** A segment that cannot be read does not keep later ones from the bucket. */
+private CompletableFuture<Done> catchUp(ShardCopy copy, List<Part> parts, long startNs) {
         List<Failure> unread = new ArrayList<>();
         CompletableFuture<Done> all = Done.now();
         for (Part part : parts) {
@@ -222,44 +269,10 @@ public final class SparePacker {
         } else if (!log.isWanted() || !copy.equals(shards.get(copy.shard))) {
             packed.completeExceptionally(Failure.conflict("this service no longer copies it"));
         } else {
-            loop.when(
-                    memory.read(() -> read(part, from, new ArrayList<>(), packBytes), Block::sizeOf),
-                    held -> loop.when(
-                            put(copy, part.id(), held.value())
-                                    .whenComplete((done, error) -> held.grant().release()),
-                            done -> packOn(copy, part, unread, packed),
-                            packed::completeExceptionally),
-                    failure -> {
-                        unread.add(failure);
-                        packed.complete(Done.DONE);
-                    });
-        }
-    }
-
-    /** A put that fails may have landed, so the sweeper hears of it either way. */
-    private CompletableFuture<?> put(ShardCopy copy, SegmentId segment, List<Block> blocks) {
-        long next = blocks.getLast().nextOffset();
-        return store.put(segment, blocks)
-                .whenComplete((done, error) -> sweeper.watch(segment))
-                .thenAccept(done -> copy.lengths.put(segment, next));
-    }
-
-    private CompletableFuture<List<Block>> read(Part part, long from, List<Block> blocks, long roomBytes) {
-        if (from >= part.length() || roomBytes <= 0) {
-            return completedFuture(blocks);
-        }
-        return part.loglet()
-                .read(from, part.length(), Math.clamp(roomBytes, 1, READ_BYTES))
-                .thenCompose(more -> {
-                    long next = from;
-                    for (Block block : more) {
-                        if (block.offset() != next || !block.segment().equals(part.id())) {
-                            throw Failure.unknown("a read of " + part.id() + " at " + next + " gave another block");
-                        }
-                        next = block.nextOffset();
-                    }
-                    blocks.addAll(more);
-                    return read(part, next, blocks, roomBytes - Block.sizeOf(more));
-                });
-    }
-}
+// A put that fails may have landed, so the sweeper hears of it either way.
+loop.when(store.copy(part, from, part.length()).whenComplete((stored, error) -> sweeper.watch(part.id())),
+stored -> { copy.lengths.put(part.id(), stored.pack().next()); packOn(copy, part, unread, packed); },
+failure -> {
+if (SpareStore.isOfBucket(failure)) { packed.completeExceptionally(failure); } else { unread.add(failure); packed.complete(Done.DONE); }
+});
+} } }

@@ -1,5 +1,6 @@
 package dev.shardlog.cluster.backends;
 
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.AddedBrokers;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
@@ -46,6 +47,7 @@ public final class BackendRegistry implements Registry {
     private final Metadata metadata;
     private final String backend;
     private final ShardOrder lineup = new ShardOrder();
+private final ArchivedChains archived = new ArchivedChains();
     private Map<String, Member> listed = Map.of();
     private Settings settings = ClusterState.UNCREATED.settings();
     private Map<String, Stored> values = Map.of();
@@ -146,13 +148,13 @@ public final class BackendRegistry implements Registry {
         return metadata.state().version();
     }
 
-    @Override
-    public Fate fate(SegmentId segment) {
+    /** Brokers keep a segment that has left them until a recovery would know of that, since it would look for it there. */
+@Override public Fate fate(SegmentId segment) {
         List<Shard> shards = metadata.state().shards();
-        return segment.shard() < shards.size()
-                ? shards.get(segment.shard()).chain().fate(segment)
-                : new Fate.Open();
-    }
+        if (segment.shard() >= shards.size()) { return new Fate.Open(); }
+Chain chain = shards.get(segment.shard()).chain();
+return !backend.equals(LogArchive.BACKEND) && chain.isArchived(segment) && archived.chainOf(segment.shard(), metadata.state()).isArchived(segment) ? new Fate.Dead() : chain.fate(segment);
+}
 
     @Override
     public boolean isRebuilding() {
@@ -211,7 +213,7 @@ public final class BackendRegistry implements Registry {
                     before.isEmpty() ? Chain.EMPTY : before.get(shard.number()).chain();
             if (shard.chain() != earlier) {
                 shard.chain().compareWith(earlier, removed -> add.accept(removed, new Fate.Dead()), changed -> {
-                    // A rebuild may move a segment to its spare copy, which has the same id.
+                    // A segment may move to its spare copy, which has the same id.
                     Segment old = earlier.find(changed.id());
                     if (old != null
                             && old.storedAs().equals(changed.storedAs())

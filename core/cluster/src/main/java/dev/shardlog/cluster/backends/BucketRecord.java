@@ -1,5 +1,6 @@
 package dev.shardlog.cluster.backends;
 
+import dev.shardlog.cluster.Stored;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -50,7 +51,13 @@ public final class BucketRecord implements Register {
         return key.startsWith(BACKENDS) ? key.substring(BACKENDS.length()) : null;
     }
 
-    /** The segments of which a backend is known to have stored something. */
+    /** Whether a backend's bucket has had one label since a version, and is not being moved. */
+public static boolean isSameSince(ClusterState state, String backend, long version) {
+Stored label = state.values().get(BACKENDS + backend);
+return label != null && label.version() <= version && !new String(label.bytes(), UTF_8).startsWith(MOVING);
+}
+
+/** The segments of which a backend is known to have stored something. */
     public static List<Registry.Linked> storedSegments(ClusterState state, String backend) {
         return state.shards().stream()
                 .flatMap(shard -> shard.chain().segments().stream())

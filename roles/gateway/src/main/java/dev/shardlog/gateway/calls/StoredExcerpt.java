@@ -40,7 +40,7 @@ record StoredExcerpt(Page page) implements Excerpt {
     }
 
     private String segment() {
-        return page.isEmpty() ? "" : page.segment().storedAs().toString();
+        return page.isEmpty() ? "" : page.segment().label();
     }
 
     private String backend() {

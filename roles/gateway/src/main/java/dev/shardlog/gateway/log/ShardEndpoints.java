@@ -78,7 +78,7 @@ public final class ShardEndpoints {
 
     private static SegmentView view(Segment segment) {
         Segment.End end = segment.end();
-        String id = segment.storedAs().toString();
+        String id = segment.label();
         return end == null
                 ? new SegmentView(id, segment.backend(), segment.start(), null, null, null)
                 : new SegmentView(

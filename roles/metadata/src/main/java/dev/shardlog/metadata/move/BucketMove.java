@@ -1,6 +1,6 @@
 package dev.shardlog.metadata.move;
 
-import static dev.shardlog.bucket.BucketLabel.MOVING;
+import static dev.shardlog.runtime.Register.MOVING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.bucket.Bucket;

@@ -85,7 +85,7 @@ public final class Reading {
 
     /** A drain's copies have the epoch 0. */
     private static boolean isCopy(String segment) {
-        return segment.matches("[0-9]+-0-[0-9]+");
+        return segment.matches("[0-9]+-0-[0-9]+|.*-archived");
     }
 
     /** A copy can replace its original at any position of a consumer's pass, so around one only equal spans compare. */
