@@ -21,6 +21,7 @@ import traceback
 from collections import Counter
 from pathlib import Path
 
+import archive_scenarios
 import backlog_cases
 import corruptions
 import feed_scenarios
@@ -62,6 +63,8 @@ SCENARIOS = {
         outage_scenarios.detours,
         outage_scenarios.three_failures,
         stop_scenarios.recoveries,
+        archive_scenarios.archives,
+        archive_scenarios.lost_brokers,
         stop_scenarios.runbook_upgrade,
         corruptions.sample,
         *reproductions.ALL,

@@ -16,10 +16,27 @@ def command(trial, *words):
     trial.say(f"shardlog {' '.join(words)}: {said.strip().splitlines()[-1:]}")
 
 
+def recover(trial, spoil, *options):
+    """Every node is down. The members' disks are spoiled first."""
+    cluster = trial.cluster
+    members, folder = cluster.of("metadata"), cluster.folder / "members"
+    cluster.start(*(node for node in cluster.of() if node not in members))
+    folder.mkdir(exist_ok=True)
+    for member in members:
+        spoil(member)
+        shutil.move(member.home, folder)
+    trial.rest(15)
+    trial.say(sh(cluster.launcher, "recover", "--dir", folder, *options))
+    for member in members:
+        shutil.move(folder / member.name, member.home)
+    cluster.start(*members)
+    trial.await_green("after the recovery")
+
+
 def recoveries(trial):
     """Every node dies. The metadata's disks are all empty or old, a broker's is empty, and `recover` loses nothing."""
     rng, cluster = trial.random, trial.boot(retention=3600)
-    members, folder = cluster.of("metadata"), cluster.folder / "members"
+    members = cluster.of("metadata")
     trial.clients.start()
     for _ in rounds():
         for member in members:
@@ -34,17 +51,7 @@ def recoveries(trial):
             cluster.kill(*cluster.of())
             for node in [broker, *rng.sample(cluster.of("indexer"), rng.randint(0, 2))]:
                 cluster.wipe(node)
-            cluster.start(*(node for node in cluster.of() if node not in members))
-            folder.mkdir(exist_ok=True)
-            for member in members:
-                spoil(member)
-                shutil.move(member.home, folder)
-            trial.rest(15)
-            trial.say(sh(cluster.launcher, "recover", "--dir", folder))
-            for member in members:
-                shutil.move(folder / member.name, member.home)
-            cluster.start(*members)
-            trial.await_green("after the recovery")
+            recover(trial, spoil)
     trial.finish(cleanup=False)
 
 

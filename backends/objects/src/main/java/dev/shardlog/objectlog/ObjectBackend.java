@@ -1,8 +1,5 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.objectlog.service.ServiceMessages.Spared;
-import dev.shardlog.objectlog.service.ServiceMessages.KeepSpare;
-import dev.shardlog.objectlog.format.Keys;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -16,10 +13,13 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
 import dev.shardlog.objectlog.client.ServiceHealth;
 import dev.shardlog.objectlog.client.ServiceLink;
+import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.service.RecoveryOwners;
 import dev.shardlog.objectlog.service.ServiceMessages;
+import dev.shardlog.objectlog.service.ServiceMessages.KeepSpare;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.SealUploads;
+import dev.shardlog.objectlog.service.ServiceMessages.Spared;
 import dev.shardlog.objectlog.service.ServiceMessages.SurveySpares;
 import dev.shardlog.objectlog.service.ServiceMessages.SurveyUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.Tail;
@@ -146,16 +146,25 @@ public final class ObjectBackend implements Backend {
     }
 
     @Override
-public CompletableFuture<Boolean> keepSpare(String backend, SegmentId segment, Placement placement, long length) {
-return lineForSpares(segment).stream().filter(server -> qualifies(server, ServiceLink::works)).findFirst()
-.map(server -> link(server.holder()).call(server.address(), new KeepSpare(backend, segment, placement, length), loop.timings().storeRead()).thenApply(Spared::whole))
-.orElseGet(() -> failedFuture(Failure.retryable("no object-log service works")));
-}
+    public CompletableFuture<Boolean> keepSpare(String backend, SegmentId segment, Placement placement, long length) {
+        return lineForSpares(segment).stream()
+                .filter(server -> qualifies(server, ServiceLink::works))
+                .findFirst()
+                .map(server -> link(server.holder())
+                        .call(
+                                server.address(),
+                                new KeepSpare(backend, segment, placement, length),
+                                loop.timings().storeRead())
+                        .thenApply(Spared::whole))
+                .orElseGet(() -> failedFuture(Failure.retryable("no object-log service works")));
+    }
 
-/** Spare packs belong to no incarnation, so their work is spread by shard. */
-private List<Registry.Server> lineForSpares(SegmentId segment) { return RecoveryOwners.of(segment.shard(), registry.servers()); }
+    /** Spare packs belong to no incarnation, so their work is spread by shard. */
+    private List<Registry.Server> lineForSpares(SegmentId segment) {
+        return RecoveryOwners.of(segment.shard(), registry.servers());
+    }
 
-private boolean isRemoved() {
+    private boolean isRemoved() {
         return registry.servers().stream()
                 .allMatch(server -> server.leaving() && server.liveness() == Registry.Liveness.LOST);
     }
@@ -262,7 +271,9 @@ private boolean isRemoved() {
         /** Turns to another service only once this one fails {@code fit}, since a seal there may fence the holder. */
         private <R> CompletableFuture<R> ask(
                 Request<R> request, Predicate<ServiceLink> fit, Duration holderTimeout, int tries) {
-            List<Registry.Server> line = holder.incarnation() == Keys.SPARE ? lineForSpares(segment) : RecoveryOwners.of(holder.incarnation(), registry.servers());
+            List<Registry.Server> line = holder.incarnation() == Keys.SPARE
+                    ? lineForSpares(segment)
+                    : RecoveryOwners.of(holder.incarnation(), registry.servers());
             if (line.isEmpty()) {
                 return failedFuture(Failure.retryable("no object-log service has started"));
             }

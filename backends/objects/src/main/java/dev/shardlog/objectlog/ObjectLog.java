@@ -1,7 +1,5 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.objectlog.service.ServiceMessages.Spared;
-import dev.shardlog.objectlog.service.ServiceMessages.KeepSpare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
@@ -24,11 +22,13 @@ import dev.shardlog.objectlog.service.BucketQueue;
 import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.objectlog.service.ServiceMessages;
+import dev.shardlog.objectlog.service.ServiceMessages.KeepSpare;
 import dev.shardlog.objectlog.service.ServiceMessages.ProbeUploader;
 import dev.shardlog.objectlog.service.ServiceMessages.Progress;
 import dev.shardlog.objectlog.service.ServiceMessages.Pulse;
 import dev.shardlog.objectlog.service.ServiceMessages.ReadUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.SealUploads;
+import dev.shardlog.objectlog.service.ServiceMessages.Spared;
 import dev.shardlog.objectlog.service.ServiceMessages.SurveySpares;
 import dev.shardlog.objectlog.service.ServiceMessages.SurveyUploads;
 import dev.shardlog.objectlog.service.ServiceMessages.Tail;
@@ -106,7 +106,7 @@ public final class ObjectLog {
         spares = new SpareStore(context);
         network.serve(SurveySpares.class, request -> spares.survey(request.shard()));
         network.serve(KeepSpare.class, this::keepSpare);
-SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
+        SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
         network.serve(ReadUploads.class, read -> watched(reader.read(read)));
         network.serve(ProbeUploader.class, probe -> pulse());
         Cleaner cleaner = new Cleaner(context, surveys, fetcher, () -> intake.defersCompaction());
@@ -134,12 +134,15 @@ SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFind
 
     /** From now on it takes its part in keeping a spare copy of that log, which is at most about a period behind. */
     public void keepSpareOf(ReleasedLog log, Duration period) {
-        packer = new SparePacker(context, spares, log, period); }
+        packer = new SparePacker(context, spares, log, period);
+    }
 
-private CompletableFuture<Spared> keepSpare(KeepSpare request) {
-if (packer == null) { throw Failure.retryable(context.presence().name() + " keeps no spare copies"); }
-return packer.keep(request);
-}
+    private CompletableFuture<Spared> keepSpare(KeepSpare request) {
+        if (packer == null) {
+            throw Failure.retryable(context.presence().name() + " keeps no spare copies");
+        }
+        return packer.keep(request);
+    }
 
     /**
      * The prefixes of which one has a key in any bucket that holds these segments. Only open ones are asked for if there

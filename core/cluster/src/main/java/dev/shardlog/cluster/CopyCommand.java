@@ -84,9 +84,12 @@ public sealed interface CopyCommand extends Command {
      */
     @WireName("AdoptCopy")
     record AdoptCopy(SegmentId segment, SegmentId copy, Destination at, boolean spared) implements CopyCommand {
-public AdoptCopy(SegmentId segment, SegmentId copy, Destination at) { this(segment, copy, at, false); }
+        public AdoptCopy(SegmentId segment, SegmentId copy, Destination at) {
+            this(segment, copy, at, false);
+        }
 
-@Override public void applyTo(Draft draft) {
+        @Override
+        public void applyTo(Draft draft) {
             if (Roster.wroteToFormerBroker(draft, at.placement())) {
                 throw Failure.conflict("a broker has left since the copy was begun, or has restarted");
             }
@@ -97,8 +100,9 @@ public AdoptCopy(SegmentId segment, SegmentId copy, Destination at) { this(segme
                 throw Failure.conflict("'" + original.backend() + "' is no longer drained to '" + at.backend() + "'");
             }
             if (!spared && !draft.replaysOldLog() && LogArchive.covers(draft.before, at.backend())) {
-throw Failure.conflict("the archive was turned on, and lacks the copy"); }
-draft.changeChain(segment.shard(), chain -> chain.adopt(segment, copy, at));
+                throw Failure.conflict("the archive was turned on, and lacks the copy");
+            }
+            draft.changeChain(segment.shard(), chain -> chain.adopt(segment, copy, at));
         }
     }
 
@@ -107,12 +111,19 @@ draft.changeChain(segment.shard(), chain -> chain.adopt(segment, copy, at));
      *
      * @param asOf a version from before the packs were proved. The cluster may have another bucket since
      */
-@WireName("AdoptSpare")
-record AdoptSpare(SegmentId stored, long asOf) implements CopyCommand {
-@Override public void applyTo(Draft draft) {
-if (!BucketRecord.isSameSince(draft.before, LogArchive.BACKEND, asOf)) { throw Failure.conflict("the bucket's label has changed"); }
-if (LogArchive.aged(draft.before, stored.shard()).stream().map(Segment::storedAs).noneMatch(stored::equals)) {
-throw Failure.conflict("segment " + stored + " is not due to leave the brokers"); }
-draft.changeChain(stored.shard(), chain -> chain.archive(stored, LogArchive.BACKEND));
-} }
+    @WireName("AdoptSpare")
+    record AdoptSpare(SegmentId stored, long asOf) implements CopyCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            if (!BucketRecord.isSameSince(draft.before, LogArchive.BACKEND, asOf)) {
+                throw Failure.conflict("the bucket's label has changed");
+            }
+            if (LogArchive.aged(draft.before, stored.shard()).stream()
+                    .map(Segment::storedAs)
+                    .noneMatch(stored::equals)) {
+                throw Failure.conflict("segment " + stored + " is not due to leave the brokers");
+            }
+            draft.changeChain(stored.shard(), chain -> chain.archive(stored, LogArchive.BACKEND));
+        }
+    }
 }

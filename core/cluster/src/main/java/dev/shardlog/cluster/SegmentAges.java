@@ -33,12 +33,13 @@ public record SegmentAges(ClusterState state, long nowMillis) {
 
     /** The retention of every segment before this one has passed. */
     public SegmentId firstRetained(int shard) {
-return firstYoungerThan(state.settings().retentionMillis(), shard);
-}
+        return firstYoungerThan(state.settings().retentionMillis(), shard);
+    }
 
-/** Every segment before this one ended at least so long ago. */
-SegmentId firstYoungerThan(long ageMillis, int shard) {
-Map.Entry<String, Stored> sample = nowMillis < ageMillis ? null : samples().floorEntry(keyOf(nowMillis - ageMillis));
+    /** Every segment before this one ended at least so long ago. */
+    SegmentId firstYoungerThan(long ageMillis, int shard) {
+        Map.Entry<String, Stored> sample =
+                nowMillis < ageMillis ? null : samples().floorEntry(keyOf(nowMillis - ageMillis));
         return sample == null ? new SegmentId(shard, 0, 0) : openIn(sample.getValue(), shard);
     }
 
@@ -53,10 +54,12 @@ Map.Entry<String, Stored> sample = nowMillis < ageMillis ? null : samples().floo
     }
 
     /** Whether the retention of some ended segment has yet to pass. */
-    public boolean isAnyRetained() { return isAnyYoungerThan(state.settings().retentionMillis()); }
+    public boolean isAnyRetained() {
+        return isAnyYoungerThan(state.settings().retentionMillis());
+    }
 
-public boolean isAnyYoungerThan(long ageMillis) {
-return hasUnsampledEnd() || (!samples().isEmpty() && timeOf(samples().lastKey()) > nowMillis - ageMillis);
+    public boolean isAnyYoungerThan(long ageMillis) {
+        return hasUnsampledEnd() || (!samples().isEmpty() && timeOf(samples().lastKey()) > nowMillis - ageMillis);
     }
 
     /** Commits the elapsed time, with a sample if a segment has ended since the last. */

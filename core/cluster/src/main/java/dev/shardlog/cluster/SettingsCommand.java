@@ -20,7 +20,8 @@ public sealed interface SettingsCommand extends Command {
             @Nullable Boolean changes,
             @Nullable Boolean thrifty,
             @Nullable Boolean compression,
-            @Nullable Boolean archive, @Nullable Long brokerRetentionMillis)
+            @Nullable Boolean archive,
+            @Nullable Long brokerRetentionMillis)
             implements SettingsCommand {
         public Configure(
                 @Nullable Integer format,
@@ -35,9 +36,12 @@ public sealed interface SettingsCommand extends Command {
         }
 
         public static Configure archiving(boolean on) {
-            return new Configure(null, null, null, null, null, null, null, on, null); }
+            return new Configure(null, null, null, null, null, null, null, on, null);
+        }
 
-public static Configure retainingOnBrokers(long millis) { return new Configure(null, null, null, null, null, null, null, null, millis); }
+        public static Configure retainingOnBrokers(long millis) {
+            return new Configure(null, null, null, null, null, null, null, null, millis);
+        }
 
         @Override
         public void applyTo(Draft draft) {
@@ -58,8 +62,11 @@ public static Configure retainingOnBrokers(long millis) { return new Configure(n
                 Economy.setCompression(draft, compression);
             }
             if (archive != null) {
-                LogArchive.set(draft, archive); }
-if (brokerRetentionMillis != null) { LogArchive.setBrokerRetention(draft, brokerRetentionMillis); }
+                LogArchive.set(draft, archive);
+            }
+            if (brokerRetentionMillis != null) {
+                LogArchive.setBrokerRetention(draft, brokerRetentionMillis);
+            }
             if (replicas != null || partitions != null) {
                 arrange(
                         draft,

@@ -253,26 +253,32 @@ public record Chain(
     public Chain relocate(SegmentId id, Placement from, Placement to) {
         Segment segment = storedAs(id);
         return segment != null && segment.end() != null && segment.placement().equals(from)
-                ? with(segment.on(to)) : this; }
+                ? with(segment.on(to))
+                : this;
+    }
 
-/** Lets a backend's spare copy of an ended segment take its place, under the same id. */
-public Chain archive(SegmentId id, String backend) {
-Segment segment = storedAs(id);
-return segment != null && segment.end() != null ? with(segment.movedTo(new Destination(backend, Placement.SPARE))) : this;
-}
+    /** Lets a backend's spare copy of an ended segment take its place, under the same id. */
+    public Chain archive(SegmentId id, String backend) {
+        Segment segment = storedAs(id);
+        return segment != null && segment.end() != null
+                ? with(segment.movedTo(new Destination(backend, Placement.SPARE)))
+                : this;
+    }
 
-/** Whether the segment that is stored under this id has given way to its spare copy. */
-public boolean isArchived(SegmentId id) {
-Segment segment = storedAs(id);
-return segment != null && segment.placement().equals(Placement.SPARE);
-}
+    /** Whether the segment that is stored under this id has given way to its spare copy. */
+    public boolean isArchived(SegmentId id) {
+        Segment segment = storedAs(id);
+        return segment != null && segment.placement().equals(Placement.SPARE);
+    }
 
-/** The segments that no takeover reads. */
-public List<Segment> beforeNewestCheckpoint() {
-int newest = Math.max(0, segments.size() - 1);
-while (newest > 0 && !segments.get(newest).checkpointed()) { newest--; }
-return segments.subList(0, newest);
-}
+    /** The segments that no takeover reads. */
+    public List<Segment> beforeNewestCheckpoint() {
+        int newest = Math.max(0, segments.size() - 1);
+        while (newest > 0 && !segments.get(newest).checkpointed()) {
+            newest--;
+        }
+        return segments.subList(0, newest);
+    }
 
     /**
      * Drops the segments that come before {@code keep} and end at or below {@code needed}. The newest durable

@@ -75,9 +75,11 @@ public record Segment(
     }
 
     /** What users see. It changes when the segment moves, so that a name has one backend for ever. */
-public String label() { return storedAs() + (placement.equals(Placement.SPARE) ? "-archived" : ""); }
+    public String label() {
+        return storedAs() + (placement.equals(Placement.SPARE) ? "-archived" : "");
+    }
 
-public long offsetOf(long position) {
+    public long offsetOf(long position) {
         return position - start + openingLength();
     }
 

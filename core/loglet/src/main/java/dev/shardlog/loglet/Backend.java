@@ -44,11 +44,11 @@ public interface Backend {
     }
 
     /** Has a spare copy made of a whole segment on another backend. It gives false while that is under way: ask again. */
-default CompletableFuture<Boolean> keepSpare(String backend, SegmentId segment, Placement placement, long length) {
-return CompletableFuture.failedFuture(Failure.retryable("this backend keeps no spare copies"));
-}
+    default CompletableFuture<Boolean> keepSpare(String backend, SegmentId segment, Placement placement, long length) {
+        return CompletableFuture.failedFuture(Failure.retryable("this backend keeps no spare copies"));
+    }
 
-/** Where {@link #storeInReserve} is worth a try, since appends may be failing only for lack of space. */
+    /** Where {@link #storeInReserve} is worth a try, since appends may be failing only for lack of space. */
     default Optional<Placement> placeIfFull(int shard) {
         return Optional.empty();
     }

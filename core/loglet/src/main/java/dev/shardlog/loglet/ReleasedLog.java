@@ -1,8 +1,8 @@
 package dev.shardlog.loglet;
 
-import java.util.concurrent.CompletableFuture;
 import dev.shardlog.runtime.Done;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The part of another backend's log that a backend should keep a spare copy of: see {@link Backend#spares}. */
 public interface ReleasedLog {
@@ -12,23 +12,21 @@ public interface ReleasedLog {
     /** Whether a copy is wanted now. */
     boolean isWanted();
 
-    
-
     int shards();
 
     /** Oldest first. */
     List<Part> partsOf(int shard);
 
-/** The ended ones that their backend has kept for long enough, oldest first. */
-List<Part> agedOf(int shard);
+    /** The ended ones that their backend has kept for long enough, oldest first. */
+    List<Part> agedOf(int shard);
 
-/** A drain's copy, which is durable, and not yet part of the log. */
-Part copyOn(String backend, SegmentId id, Placement placement, long length);
+    /** A drain's copy, which is durable, and not yet part of the log. */
+    Part copyOn(String backend, SegmentId id, Placement placement, long length);
 
     /**
      * Makes the spare copy of an aged segment the only one.
      *
      * @param asOf the {@link Registry#version} from before that copy was found whole
      */
-CompletableFuture<Done> replaceBySpare(SegmentId id, long asOf);
+    CompletableFuture<Done> replaceBySpare(SegmentId id, long asOf);
 }

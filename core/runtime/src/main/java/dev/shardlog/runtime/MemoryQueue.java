@@ -26,12 +26,16 @@ public final class MemoryQueue {
         }
 
         /** A second call changes nothing. */
-        public void release() { keepAtMost(0); }
+        public void release() {
+            keepAtMost(0);
+        }
 
-/** Gives the rest back. */
-public void keepAtMost(long keptBytes) {
-long freed = Math.max(0, bytes - keptBytes);
-grantedBytes -= freed; inPool.hold(grantedBytes); bytes -= freed;
+        /** Gives the rest back. */
+        public void keepAtMost(long keptBytes) {
+            long freed = Math.max(0, bytes - keptBytes);
+            grantedBytes -= freed;
+            inPool.hold(grantedBytes);
+            bytes -= freed;
             while (!waiting.isEmpty() && fits(waiting.element().bytes())) {
                 Waiter first = waiting.remove();
                 Grant grant = new Grant(first.bytes());

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A value that the whole cluster agrees on. Calls fail only transiently. */
 public interface Register {
-/** Starts the id of a bucket's label while that bucket is being moved. No bucket has such a label. */
-String MOVING = "moving-";
+    /** Starts the id of a bucket's label while that bucket is being moved. No bucket has such a label. */
+    String MOVING = "moving-";
 
     /** It may be late, but is empty only if nothing had been written when the call began. */
     CompletableFuture<Optional<String>> read();

@@ -1,13 +1,13 @@
 package dev.shardlog.coordinator;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import dev.shardlog.cluster.LogArchive;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.CopyCommand;
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
@@ -128,7 +128,8 @@ final class Drainer {
             loop.when(
                     metadata.commit(new CopyCommand.BeginCopy(id))
                             .thenCompose(granted -> SegmentCopy.run(loop, memory, backends, segment, id, to, rate))
-                            .thenCompose(copied -> spare(segment, id, to)).thenCompose(spared -> adopt(segment, id, to, to.placement(), spared)),
+                            .thenCompose(copied -> spare(segment, id, to))
+                            .thenCompose(spared -> adopt(segment, id, to, to.placement(), spared)),
                     adopted -> {
                         trouble = "";
                         turns.forgetFailures();
@@ -149,20 +150,33 @@ final class Drainer {
     }
 
     /** Waits until the bucket has a copy too, if it should, and gives whether it does. */
-private CompletableFuture<Boolean> spare(Segment original, SegmentId copy, Destination to) {
-ClusterState state = metadata.state();
-if (!LogArchive.covers(state, to.backend()) || !state.backend(original.backend()).drainsTo(to.backend())) { return completedFuture(false); }
-return backends.apply(LogArchive.BACKEND).keepSpare(to.backend(), copy, to.placement(), requireNonNull(original.end()).length())
-.exceptionally(error -> { throw Failure.retryable("the bucket must have it too, unless archive=off: " + Failure.of(error).getMessage()); })
-.thenCompose(whole -> whole ? completedFuture(true) : spare(original, copy, to));
-}
+    private CompletableFuture<Boolean> spare(Segment original, SegmentId copy, Destination to) {
+        ClusterState state = metadata.state();
+        if (!LogArchive.covers(state, to.backend())
+                || !state.backend(original.backend()).drainsTo(to.backend())) {
+            return completedFuture(false);
+        }
+        return backends.apply(LogArchive.BACKEND)
+                .keepSpare(
+                        to.backend(),
+                        copy,
+                        to.placement(),
+                        requireNonNull(original.end()).length())
+                .exceptionally(error -> {
+                    throw Failure.retryable("the bucket must have it too, unless archive=off: "
+                            + Failure.of(error).getMessage());
+                })
+                .thenCompose(whole -> whole ? completedFuture(true) : spare(original, copy, to));
+    }
 
     /**
      * A broker that has restarted may have lost what it confirmed, so the metadata refuses the copy. It is then sealed and
      * counted, which gives each block its second copy again, and offered in the name of the runs that were there for that.
      */
-    private CompletableFuture<ClusterState> adopt(Segment original, SegmentId copy, Destination to, Placement runs, boolean spared) {
-        return metadata.commit(new CopyCommand.AdoptCopy(original.id(), copy, new Destination(to.backend(), runs), spared))
+    private CompletableFuture<ClusterState> adopt(
+            Segment original, SegmentId copy, Destination to, Placement runs, boolean spared) {
+        return metadata.commit(
+                        new CopyCommand.AdoptCopy(original.id(), copy, new Destination(to.backend(), runs), spared))
                 .exceptionallyCompose(error -> {
                     Placement latest = latestRuns(runs);
                     if (Failure.of(error).kind() != Failure.Kind.CONFLICT || latest.equals(runs)) {

@@ -1,11 +1,11 @@
 package dev.shardlog.coordinator;
 
-import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.ElapsedTime;
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.SegmentAges;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.log.Chain;
@@ -23,9 +23,11 @@ final class Trimmer {
         long nowMillis = elapsed.count(state, nowNs);
         long stepMillis = nowMillis - ElapsedTime.millis(state);
         long onBrokersMillis = LogArchive.brokerRetentionMillis(state);
-boolean isDue = stepMillis >= ElapsedTime.PERIOD.toMillis()
+        boolean isDue = stepMillis >= ElapsedTime.PERIOD.toMillis()
                 || (stepMillis > state.settings().retentionMillis() / SegmentAges.PRECISION
-                        && SegmentAges.of(state).isAnyRetained()) || (stepMillis > onBrokersMillis / SegmentAges.PRECISION && SegmentAges.of(state).isAnyYoungerThan(onBrokersMillis));
+                        && SegmentAges.of(state).isAnyRetained())
+                || (stepMillis > onBrokersMillis / SegmentAges.PRECISION
+                        && SegmentAges.of(state).isAnyYoungerThan(onBrokersMillis));
         return isDue && state.isCreated() ? Optional.of(new SegmentAges(state, nowMillis).commit()) : Optional.empty();
     }
 

@@ -75,7 +75,10 @@ final class SettingsTest {
         assertThat(served.api.settings().join())
                 .isEqualTo(new SettingList(
                         Map.of(
-                                "archive", "on", "broker_retention", "45m",
+                                "archive",
+                                "on",
+                                "broker_retention",
+                                "45m",
                                 "compression",
                                 "false",
                                 "format",
@@ -91,7 +94,10 @@ final class SettingsTest {
                         .join()
                         .settings())
                 .isEqualTo(Map.of(
-                        "archive", "on", "broker_retention", "45m",
+                        "archive",
+                        "on",
+                        "broker_retention",
+                        "45m",
                         "compression",
                         "false",
                         "format",
@@ -112,8 +118,8 @@ final class SettingsTest {
                         cluster -> cluster.state.history().getLast().what()))
                 .isEqualTo("set the retention to 7d");
         set("{'broker_retention': 'never'}").isRefusal(400, "'broker_retention' must be a period");
-Map<String, String> changed = Map.of("archive", "off", "broker_retention", "3h");
-assertThat(served.api.set(changed).join().settings()).containsAllEntriesOf(changed);
+        Map<String, String> changed = Map.of("archive", "off", "broker_retention", "3h");
+        assertThat(served.api.set(changed).join().settings()).containsAllEntriesOf(changed);
     }
 
     @Test

@@ -1,14 +1,13 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.loglet.Placement;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.TimelineJump;
 import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Gap;
 import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.objectlog.format.Keys;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -86,10 +85,11 @@ public final class ChainWatch implements Consumer<ClusterState> {
         History.check(chain.segments().isEmpty() || next == -1, "the last segment is open", shard, next);
     }
 
-/** It changes only from brokers to the spare packs. */
-static boolean keepsBackend(Map<SegmentId, String> backends, Segment segment) {
-boolean isSpare = segment.backend().equals(SimCluster.OBJECTS) && segment.placement().equals(Placement.SPARE);
-String written = isSpare && segment.end() != null ? SimCluster.BROKERS : segment.backend();
+    /** It changes only from brokers to the spare packs. */
+    static boolean keepsBackend(Map<SegmentId, String> backends, Segment segment) {
+        boolean isSpare = segment.backend().equals(SimCluster.OBJECTS)
+                && segment.placement().equals(Placement.SPARE);
+        String written = isSpare && segment.end() != null ? SimCluster.BROKERS : segment.backend();
         return backends.computeIfAbsent(segment.storedAs(), id -> written).equals(written);
     }
 

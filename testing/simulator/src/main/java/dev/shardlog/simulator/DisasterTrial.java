@@ -3,7 +3,6 @@ package dev.shardlog.simulator;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.TimelineJump;
 import java.time.Duration;

@@ -95,11 +95,7 @@ public final class History {
                 // backend.
                 Segment segment = page.segment();
                 String label = segment.id().toString();
-                check(
-                        ChainWatch.keepsBackend(backends, segment),
-                        "one backend holds it",
-                        shard,
-                        record.position());
+                check(ChainWatch.keepsBackend(backends, segment), "one backend holds it", shard, record.position());
                 check(
                         slot.label == null || slot.recoveriesAtLabel < recoveries || slot.label.equals(label),
                         "one segment holds it",

@@ -1,9 +1,9 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.cluster.SettingsCommand;
-import dev.shardlog.cluster.Command;
 import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
@@ -52,11 +52,13 @@ public final class Simulation {
     }
 
     /** Of eleven seeds, five move each segment to the bucket as soon as it has ended, and three copy nothing there. */
-private static Optional<Command> archiveOf(long seed) {
-return seed % 11 < 5 ? Optional.of(SettingsCommand.Configure.retainingOnBrokers(1)) : seed % 11 < 8 ? Optional.of(SettingsCommand.Configure.archiving(false)) : Optional.empty();
-}
+    private static Optional<Command> archiveOf(long seed) {
+        return seed % 11 < 5
+                ? Optional.of(SettingsCommand.Configure.retainingOnBrokers(1))
+                : seed % 11 < 8 ? Optional.of(SettingsCommand.Configure.archiving(false)) : Optional.empty();
+    }
 
-/** Throws an {@link AssertionError} that tells the story, if any promise is broken. */
+    /** Throws an {@link AssertionError} that tells the story, if any promise is broken. */
     public static Summary run(long seed) {
         return run(seed, false);
     }
@@ -96,7 +98,7 @@ return seed % 11 < 5 ? Optional.of(SettingsCommand.Configure.retainingOnBrokers(
             cluster.awaitGreen();
             Clients clients = new Clients(cluster);
             archiveOf(seed).ifPresent(setting -> world.await(clients.commit(setting)));
-if (feeds) {
+            if (feeds) {
                 clients.namedFeed();
                 clients.namedFeed();
             }

@@ -1,8 +1,5 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.cluster.CopyCommand;
-import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.SettingsCommand;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.MoveMarks;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.loglet.SegmentId;
@@ -116,23 +116,24 @@ class BucketMoveTest {
     }
 
     @Test
-void segmentsThatHaveLeftTheBrokersMoveTooAndAProofInTheOldBucketCountsForNothing() {
-scene.switchTo(BROKERS);
-scene.call(0).await();
-SegmentId moved = scene.shard(0).chain().covering(0).id();
-scene.world.await(scene.clients.commit(SettingsCommand.Configure.retainingOnBrokers(1)));
-scene.switchTo(OBJECTS);
-scene.until("it has left the brokers", () -> scene.shard(0).chain().isArchived(moved));
-Command late = new CopyCommand.AdoptSpare(moved, scene.cluster.state().version());
+    void segmentsThatHaveLeftTheBrokersMoveTooAndAProofInTheOldBucketCountsForNothing() {
+        scene.switchTo(BROKERS);
+        scene.call(0).await();
+        SegmentId moved = scene.shard(0).chain().covering(0).id();
+        scene.world.await(scene.clients.commit(SettingsCommand.Configure.retainingOnBrokers(1)));
+        scene.switchTo(OBJECTS);
+        scene.until("it has left the brokers", () -> scene.shard(0).chain().isArchived(moved));
+        Command late = new CopyCommand.AdoptSpare(moved, scene.cluster.state().version());
 
-scene.world.await(moveTo(fresh));
-assertThatThrownBy(() -> scene.cluster.state().apply(late)).hasMessageContaining("label has changed");
-restartOnTheNewBucket();
-scene.call(0).await();
-assertThat(scene.verify()).isEqualTo(2);
-}
+        scene.world.await(moveTo(fresh));
+        assertThatThrownBy(() -> scene.cluster.state().apply(late)).hasMessageContaining("label has changed");
+        restartOnTheNewBucket();
+        scene.call(0).await();
+        assertThat(scene.verify()).isEqualTo(2);
+    }
 
-@Test void nodesExposeARecoveryFromTheOldBucket() {
+    @Test
+    void nodesExposeARecoveryFromTheOldBucket() {
         assertThat(lossesOfARecoveryFromTheOldBucket(Role.METADATA))
                 .contains("lacks the end of the metadata's archive");
     }

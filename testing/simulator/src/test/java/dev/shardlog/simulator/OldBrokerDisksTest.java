@@ -1,6 +1,5 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.cluster.SettingsCommand;
 import static dev.shardlog.simulator.ClusterRecoveryTest.ANY_LOSS;
 import static dev.shardlog.simulator.ClusterRecoveryTest.NO_LOSS;
 import static dev.shardlog.simulator.ClusterRecoveryTest.losing;
@@ -15,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.backends.KnownEnds;
 import dev.shardlog.cluster.client.SeenEnds;
 import dev.shardlog.log.Gap;
@@ -81,8 +81,9 @@ final class OldBrokerDisksTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void anOldSegmentThatTwoRewoundBrokersLackDoesNotPassForCleanedUp(boolean acceptsLoss) { Scene scene = withShortRetentionAndAConsumer(OBJECTS);
-scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
+    void anOldSegmentThatTwoRewoundBrokersLackDoesNotPassForCleanedUp(boolean acceptsLoss) {
+        Scene scene = withShortRetentionAndAConsumer(OBJECTS);
+        scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
         Consumer<StoppedCluster> rewind = copyTwoBrokersAndKillTheThird(scene);
         writeAcrossSwitchesAndWait(scene, BROKERS, OBJECTS);
         StoppedCluster stopped = losing(scene, Role.METADATA);

@@ -27,7 +27,7 @@ class RecoverablePointTest {
 
     @Test
     void theAgeIsUnknownAfterADrainToBrokersOrARestart() {
-scene.ask("PUT /_log/settings", "{'archive':'off'}");
+        scene.ask("PUT /_log/settings", "{'archive':'off'}");
 
         var noSnapshots = scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
         scene.switchTo(SimCluster.OBJECTS);
@@ -61,7 +61,7 @@ scene.ask("PUT /_log/settings", "{'archive':'off'}");
 
     @Test
     void writesThatCameWhileTheIndexersSleptHaveTheirTrueAge() {
-scene.ask("PUT /_log/settings", "{'archive':'off'}");
+        scene.ask("PUT /_log/settings", "{'archive':'off'}");
 
         assertThat(ageAfter(Duration.ofSeconds(5))).isLessThan(2000);
         scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
@@ -85,7 +85,7 @@ scene.ask("PUT /_log/settings", "{'archive':'off'}");
 
     @Test
     void theRecoverableAgeGrowsUntilASnapshotHasTheWrites() {
-scene.ask("PUT /_log/settings", "{'archive':'off'}");
+        scene.ask("PUT /_log/settings", "{'archive':'off'}");
 
         assertThat(ageAfter(Duration.ofSeconds(20))).isLessThan(2000);
         var refusal = scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));

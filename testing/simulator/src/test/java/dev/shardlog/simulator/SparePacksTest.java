@@ -7,10 +7,7 @@ import static dev.shardlog.simulator.ClusterRecoveryTest.start;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
@@ -82,47 +79,49 @@ final class SparePacksTest {
         ApiClients.requireAgreement(shop, 0);
     }
 
-@Test
-void aDrainToBrokersTakesNoHistoryOutOfTheBucket() {
-Scene scene = written(OBJECTS, 0);
-scene.switchTo(BROKERS);
-SimBucket.Rule refused = scene.cluster.bucket().refuse(call -> call.key().startsWith(Keys.SPARES));
-drainToBrokers(scene);
-scene.runMillis(10_000);
-assertThat(scene.cluster.state().isInUse(OBJECTS)).isTrue();
-assertThat(scene.cluster.trouble().toString()).contains("unless archive=off");
+    @Test
+    void aDrainToBrokersTakesNoHistoryOutOfTheBucket() {
+        Scene scene = written(OBJECTS, 0);
+        scene.switchTo(BROKERS);
+        SimBucket.Rule refused =
+                scene.cluster.bucket().refuse(call -> call.key().startsWith(Keys.SPARES));
+        drainToBrokers(scene);
+        scene.runMillis(10_000);
+        assertThat(scene.cluster.state().isInUse(OBJECTS)).isTrue();
+        assertThat(scene.cluster.trouble().toString()).contains("unless archive=off");
 
-refused.lift();
-scene.until("the copy's adoption", () -> !scene.cluster.state().isInUse(OBJECTS));
-refused = scene.cluster.bucket().refuse(call -> call.key().startsWith(Keys.SPARES));
-scene.runMillis(10_000);
-StoppedCluster stopped = losing(scene, Role.values());
-refused.lift();
-stopped.recover(ANY_LOSS);
-start(scene, stopped);
+        refused.lift();
+        scene.until("the copy's adoption", () -> !scene.cluster.state().isInUse(OBJECTS));
+        refused = scene.cluster.bucket().refuse(call -> call.key().startsWith(Keys.SPARES));
+        scene.runMillis(10_000);
+        StoppedCluster stopped = losing(scene, Role.values());
+        refused.lift();
+        stopped.recover(ANY_LOSS);
+        start(scene, stopped);
 
-assertThat(scene.shard(0).chain().head()).isZero();
-assertThat(gapStarts(scene)).containsExactly(1L);
-}
+        assertThat(scene.shard(0).chain().head()).isZero();
+        assertThat(gapStarts(scene)).containsExactly(1L);
+    }
 
-private static void drainToBrokers(Scene scene) {
-scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
-}
+    private static void drainToBrokers(Scene scene) {
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
+    }
 
-@Test
-void historyThatWasDrainedWhileTheArchiveWasOffIsArchivedAfterwards() {
-Scene scene = ClusterRecoveryTest.written(OBJECTS, 0);
-scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
-scene.switchTo(BROKERS);
-drainToBrokers(scene);
-scene.until("the drain's end", () -> scene.cluster.state().backend(OBJECTS).drain() == null);
-scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(true)));
-write(scene, 2);
-loseEveryDisk(scene);
+    @Test
+    void historyThatWasDrainedWhileTheArchiveWasOffIsArchivedAfterwards() {
+        Scene scene = ClusterRecoveryTest.written(OBJECTS, 0);
+        scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
+        scene.switchTo(BROKERS);
+        drainToBrokers(scene);
+        scene.until(
+                "the drain's end", () -> scene.cluster.state().backend(OBJECTS).drain() == null);
+        scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(true)));
+        write(scene, 2);
+        loseEveryDisk(scene);
 
-assertThat(scene.shard(0).chain().head()).isZero();
-assertThat(gapStarts(scene)).containsExactly(3L);
-}
+        assertThat(scene.shard(0).chain().head()).isZero();
+        assertThat(gapStarts(scene)).containsExactly(3L);
+    }
 
     @Test
     void aResendGetsItsFirstPositionAfterTwoSuchLosses() {

@@ -17,7 +17,7 @@ class RecoverLostBrokersTest extends RecoverFixture {
     @Test
     void theBucketHasTheWritesThatAreOlderThanTheReportedLag() throws Exception {
         create(SMALL + " --backend brokers --object-logs 1");
-        
+
         Map<Long, String> acked = write("early", 20);
         // The segment's end is then in the metadata, however late its writer's word is.
         keepToObjects();

@@ -1,6 +1,5 @@
 package dev.shardlog.objectlog.cleanup;
 
-import java.util.function.BinaryOperator;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.FolderWalk;
 import dev.shardlog.loglet.Fate;
@@ -20,6 +19,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,12 @@ public final class PackSweeper {
     }
 
     /** One that is dead already goes first, since a drain's copy sorts before the segments that it outlives. */
-public void watch(SegmentId last) { watched.merge(last.shard(), last, BinaryOperator.minBy(Comparator.comparing((SegmentId id) -> !isDead(id)).thenComparing(Comparator.naturalOrder())));
+    public void watch(SegmentId last) {
+        watched.merge(
+                last.shard(),
+                last,
+                BinaryOperator.minBy(
+                        Comparator.comparing((SegmentId id) -> !isDead(id)).thenComparing(Comparator.naturalOrder())));
     }
 
     /** Starts looking for the oldest pack of every shard. */

@@ -32,7 +32,7 @@ public final class Keys {
     public static final long SPARE = 0;
 
     public static final String PROBE = "probe";
-public static final String MARK = "log/mark";
+    public static final String MARK = "log/mark";
 
     private static final HexFormat HEX = HexFormat.of();
     private static final String INT = "([0-7][0-9a-f]{7})";
@@ -112,14 +112,17 @@ public static final String MARK = "log/mark";
         return packs(shard) + HEX.toHexDigits(0) + "-";
     }
 
-    public static boolean isCopy(SegmentId segment) { return segment.epoch() == 0; }
+    public static boolean isCopy(SegmentId segment) {
+        return segment.epoch() == 0;
+    }
 
-/** Starts the keys of a segment's spare packs. */
-public static String sparesOf(SegmentId segment) {
-return packs(SPARES, segment.shard()) + HEX.toHexDigits(segment.epoch()) + "-" + HEX.toHexDigits(segment.number()) + "-";
-}
+    /** Starts the keys of a segment's spare packs. */
+    public static String sparesOf(SegmentId segment) {
+        return packs(SPARES, segment.shard()) + HEX.toHexDigits(segment.epoch()) + "-"
+                + HEX.toHexDigits(segment.number()) + "-";
+    }
 
-/** The table's sequence is a nonce, since two services may pack the same range differently. */
+    /** The table's sequence is a nonce, since two services may pack the same range differently. */
     public static String pack(Table table, long incarnation) {
         Table.Run first = table.runs().getFirst();
         Table.Run last = table.runs().getLast();

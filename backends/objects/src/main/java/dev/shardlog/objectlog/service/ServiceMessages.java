@@ -59,13 +59,14 @@ public final class ServiceMessages {
     public record SurveySpares(int shard) implements Request<Survey> {}
 
     /** See {@link dev.shardlog.loglet.Backend#keepSpare}. */
-@WireName("objects.keep-spare")
-public record KeepSpare(String backend, SegmentId segment, Placement placement, long length) implements Request<Spared> {}
+    @WireName("objects.keep-spare")
+    public record KeepSpare(String backend, SegmentId segment, Placement placement, long length)
+            implements Request<Spared> {}
 
-/** Whether the bucket has all of a segment. */
-public record Spared(boolean whole) {}
+    /** Whether the bucket has all of a segment. */
+    public record Spared(boolean whole) {}
 
-/** Where a sealed segment stops. */
+    /** Where a sealed segment stops. */
     public record Tail(long offset) {
         public static final Tail DEAD = new Tail(-1);
     }

@@ -1,7 +1,5 @@
 package dev.shardlog.objectlog.spare;
 
-import java.util.Iterator;
-import dev.shardlog.bucket.CleanupFailures;
 import dev.shardlog.loglet.ReleasedLog;
 import dev.shardlog.loglet.ReleasedLog.Part;
 import dev.shardlog.objectlog.cleanup.PackSweeper;
@@ -14,6 +12,7 @@ import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +57,10 @@ final class SpareMover {
     /** Moves the aged segments of a shard, if it has any. */
     void visit(int shard) {
         Setback last = setbacks.get(shard);
-        if (!moving.contains(shard) && (last == null || loop.hasElapsed(last.atNs(), period.multipliedBy(Math.min(last.streak() - 1, MOST_TURNS_SKIPPED))))) {
+        if (!moving.contains(shard)
+                && (last == null
+                        || loop.hasElapsed(
+                                last.atNs(), period.multipliedBy(Math.min(last.streak() - 1, MOST_TURNS_SKIPPED))))) {
             waiting.add(shard);
             startMoves();
         }
@@ -81,39 +83,46 @@ final class SpareMover {
     /** At most one. */
     List<String> problems() {
         return setbacks.entrySet().stream()
-                .filter(each -> each.getValue().streak() > 1 && !log.agedOf(each.getKey()).isEmpty())
-                .map(each -> "old segments of shard " + each.getKey() + " cannot leave the brokers: " + each.getValue().reason())
-                .limit(1).toList();
+                .filter(each -> each.getValue().streak() > 1
+                        && !log.agedOf(each.getKey()).isEmpty())
+                .map(each -> "old segments of shard " + each.getKey() + " cannot leave the brokers: "
+                        + each.getValue().reason())
+                .limit(1)
+                .toList();
     }
 
-/** A segment that cannot be moved keeps no later one on the brokers. */
-private void moveAll(int shard, Iterator<Part> aged, String trouble) {
-    if (aged.hasNext()) {
-        Part part = aged.next();
-        loop.when(isAged(part) ? move(part) : Done.now(), done -> loop.execute(() -> moveAll(shard, aged, trouble)), failure -> loop.execute(() -> moveAll(shard, aged, failure.getMessage())));
-        return;
+    /** A segment that cannot be moved keeps no later one on the brokers. */
+    private void moveAll(int shard, Iterator<Part> aged, String trouble) {
+        if (aged.hasNext()) {
+            Part part = aged.next();
+            loop.when(
+                    isAged(part) ? move(part) : Done.now(),
+                    done -> loop.execute(() -> moveAll(shard, aged, trouble)),
+                    failure -> loop.execute(() -> moveAll(shard, aged, failure.getMessage())));
+            return;
+        }
+        Setback last = setbacks.remove(shard);
+        if (!trouble.isEmpty()) {
+            setbacks.put(shard, new Setback(trouble, last == null ? 1 : last.streak() + 1, loop.nowNs()));
+        }
+        moving.remove(shard);
+        loop.execute(this::startMoves);
     }
-    Setback last = setbacks.remove(shard);
-    if (!trouble.isEmpty()) {
-        setbacks.put(shard, new Setback(trouble, last == null ? 1 : last.streak() + 1, loop.nowNs()));
+
+    private boolean isAged(Part part) {
+        return log.agedOf(part.id().shard()).stream().map(Part::id).anyMatch(part.id()::equals);
     }
-    moving.remove(shard);
-    loop.execute(this::startMoves);
-}
 
-private boolean isAged(Part part) {
-    return log.agedOf(part.id().shard()).stream().map(Part::id).anyMatch(part.id()::equals);
-}
-
-/** Needless packs that a crash leaves behind go with their segment. */
-private CompletableFuture<Done> move(Part part) {
-    long asOf = context.registry().version();
-    return store.mark().thenCompose(marked -> prove(part))
-            .thenCompose(needless -> log.replaceBySpare(part.id(), asOf).thenApply(moved -> {
-                loop.detach(store.delete(needless));
-                return moved;
-            }));
-}
+    /** Needless packs that a crash leaves behind go with their segment. */
+    private CompletableFuture<Done> move(Part part) {
+        long asOf = context.registry().version();
+        return store.mark()
+                .thenCompose(marked -> prove(part))
+                .thenCompose(needless -> log.replaceBySpare(part.id(), asOf).thenApply(moved -> {
+                    loop.detach(store.delete(needless));
+                    return moved;
+                }));
+    }
 
     /** A proof may outlast a request, and the next one then finds it. */
     CompletableFuture<Spared> keep(KeepSpare request) {

@@ -1,18 +1,8 @@
 package dev.shardlog.objectlog.spare;
 
-import dev.shardlog.objectlog.service.ServiceMessages.Spared;
-import dev.shardlog.objectlog.service.ServiceMessages.KeepSpare;
 import static java.util.stream.Collectors.toCollection;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.TreeSet;
-import java.util.Set;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.toSet;
 
 import dev.shardlog.bucket.CleanupFailures;
-import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.ReleasedLog;
 import dev.shardlog.loglet.ReleasedLog.Part;
@@ -21,19 +11,24 @@ import dev.shardlog.objectlog.cleanup.PackSweeper;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.service.RecoveryOwners;
 import dev.shardlog.objectlog.service.ServiceContext;
+import dev.shardlog.objectlog.service.ServiceMessages.KeepSpare;
+import dev.shardlog.objectlog.service.ServiceMessages.Spared;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
-import dev.shardlog.runtime.MemoryQueue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,16 +54,17 @@ public final class SparePacker {
         int turnsUntilListing;
         long dueNs;
 
-/** When its next regular turn is. One more may come before that. */
-long phaseNs;
+        /** When its next regular turn is. One more may come before that. */
+        long phaseNs;
 
-boolean running;
-boolean failing;
+        boolean running;
+        boolean failing;
 
-/** The segments that its latest turn saw, and when that began. */
-@Nullable Set<SegmentId> seen;
+        /** The segments that its latest turn saw, and when that began. */
+        @Nullable
+        Set<SegmentId> seen;
 
-long seenNs;
+        long seenNs;
 
         /** The bucket has all that was released before this, or the shard was gained then. */
         long wholeAsOfNs;
@@ -79,7 +75,8 @@ long seenNs;
         ShardCopy(int shard, long nowNs, long dueNs) {
             this.shard = shard;
             this.wholeAsOfNs = nowNs;
-            this.dueNs = dueNs; this.phaseNs = dueNs;
+            this.dueNs = dueNs;
+            this.phaseNs = dueNs;
         }
     }
 
@@ -95,7 +92,7 @@ long seenNs;
     private final Map<Integer, ShardCopy> shards = new TreeMap<>();
     private int running;
     private boolean sweeps;
-private boolean isDealt;
+    private boolean isDealt;
 
     public SparePacker(ServiceContext context, SpareStore store, ReleasedLog log, Duration period) {
         this.context = context;
@@ -105,14 +102,16 @@ private boolean isDealt;
         this.store = store;
         this.sweeper = new PackSweeper(context, Keys.SPARES);
         this.failures = new CleanupFailures(loop);
-this.mover = new SpareMover(context, store, log, sweeper, period);
-}
+        this.mover = new SpareMover(context, store, log, sweeper, period);
+    }
 
-/** See {@link dev.shardlog.loglet.Backend#keepSpare}. */
-public CompletableFuture<Spared> keep(KeepSpare request) { return mover.keep(request); }
+    /** See {@link dev.shardlog.loglet.Backend#keepSpare}. */
+    public CompletableFuture<Spared> keep(KeepSpare request) {
+        return mover.keep(request);
+    }
 
-/** Call it a few times a second. */
-public void tick() {
+    /** Call it a few times a second. */
+    public void tick() {
         deal();
         if (!log.isWanted()) {
             shards.values().forEach(copy -> copy.wasWhole = false);
@@ -139,7 +138,8 @@ public void tick() {
     }
 
     public List<String> problems() {
-        return Stream.concat(failures.problems().stream(), mover.problems().stream()).toList();
+        return Stream.concat(failures.problems().stream(), mover.problems().stream())
+                .toList();
     }
 
     private void sweep() {
@@ -154,22 +154,25 @@ public void tick() {
                 .sorted()
                 .toList();
         int own = services.indexOf(context.presence().name());
-isDealt = own >= 0;
-for (int shard : List.copyOf(shards.keySet())) {
-if (!isDealt || shard % services.size() != own) { shards.remove(shard); mover.leave(shard); }
-}
-for (int shard = own; isDealt && shard < log.shards(); shard += services.size()) {
-shards.computeIfAbsent(shard, gained -> new ShardCopy(gained, loop.nowNs(), firstTurnNs(gained)));
-}
-}
+        isDealt = own >= 0;
+        for (int shard : List.copyOf(shards.keySet())) {
+            if (!isDealt || shard % services.size() != own) {
+                shards.remove(shard);
+                mover.leave(shard);
+            }
+        }
+        for (int shard = own; isDealt && shard < log.shards(); shard += services.size()) {
+            shards.computeIfAbsent(shard, gained -> new ShardCopy(gained, loop.nowNs(), firstTurnNs(gained)));
+        }
+    }
 
-/** Phases go by the wall clock, so an heir keeps them. A turn that was due a moment ago may have been missed, and is taken now. */
-private long firstTurnNs(int shard) {
-long periodNs = period.toNanos();
-long missedNs = periodNs / 3;
-long wallNs = Math.floorMod(loop.wallMicros(), periodNs / 1000) * 1000;
-return loop.nowNs() - missedNs + Math.floorMod(periodNs / log.shards() * shard - wallNs + missedNs, periodNs);
-}
+    /** Phases go by the wall clock, so an heir keeps them. A turn that was due a moment ago may have been missed, and is taken now. */
+    private long firstTurnNs(int shard) {
+        long periodNs = period.toNanos();
+        long missedNs = periodNs / 3;
+        long wallNs = Math.floorMod(loop.wallMicros(), periodNs / 1000) * 1000;
+        return loop.nowNs() - missedNs + Math.floorMod(periodNs / log.shards() * shard - wallNs + missedNs, periodNs);
+    }
 
     private void startTurns() {
         shards.values().stream()
@@ -183,32 +186,43 @@ return loop.nowNs() - missedNs + Math.floorMod(periodNs / log.shards() * shard -
     private void startTurn(ShardCopy copy) {
         running++;
         copy.running = true;
-copy.phaseNs += period.toNanos() * (1 + Math.floorDiv(loop.nowNs() - copy.phaseNs, period.toNanos()));
-copy.dueNs = copy.phaseNs;
-CompletableFuture<Done> turn = listIfDue(copy).thenCompose(done -> log.isWanted() ? look(copy) : Done.now());
-loop.when(turn, done -> { copy.failing = false; endTurn(copy); }, failure -> {
-LOG.debug("cannot copy shard {} to the bucket: {}", copy.shard, failure.getMessage());
-if (!copy.failing) { returnWithin(copy, period.dividedBy(6)); }
-copy.failing = true;
-endTurn(copy);
-});
-}
+        copy.phaseNs += period.toNanos() * (1 + Math.floorDiv(loop.nowNs() - copy.phaseNs, period.toNanos()));
+        copy.dueNs = copy.phaseNs;
+        CompletableFuture<Done> turn = listIfDue(copy).thenCompose(done -> log.isWanted() ? look(copy) : Done.now());
+        loop.when(
+                turn,
+                done -> {
+                    copy.failing = false;
+                    endTurn(copy);
+                },
+                failure -> {
+                    LOG.debug("cannot copy shard {} to the bucket: {}", copy.shard, failure.getMessage());
+                    if (!copy.failing) {
+                        returnWithin(copy, period.dividedBy(6));
+                    }
+                    copy.failing = true;
+                    endTurn(copy);
+                });
+    }
 
-private void returnWithin(ShardCopy copy, Duration most) {
-copy.dueNs = loop.nowNs() + Math.min(copy.phaseNs - loop.nowNs(), most.toNanos());
-}
+    private void returnWithin(ShardCopy copy, Duration most) {
+        copy.dueNs = loop.nowNs() + Math.min(copy.phaseNs - loop.nowNs(), most.toNanos());
+    }
 
     private void endTurn(ShardCopy copy) {
         running--;
         copy.running = false;
-if (copy.equals(shards.get(copy.shard))) { mover.visit(copy.shard); }
+        if (copy.equals(shards.get(copy.shard))) {
+            mover.visit(copy.shard);
+        }
         loop.execute(this::startTurns);
     }
 
     private CompletableFuture<Done> listIfDue(ShardCopy copy) {
-        return copy.turnsUntilListing-- > 0 ? Done.now() : list(copy); }
+        return copy.turnsUntilListing-- > 0 ? Done.now() : list(copy);
+    }
 
-private CompletableFuture<Done> list(ShardCopy copy) {
+    private CompletableFuture<Done> list(ShardCopy copy) {
         return store.lengths(copy.shard).thenApply(listed -> {
             listed.keySet().forEach(sweeper::watch);
             copy.lengths = listed;
@@ -217,29 +231,34 @@ private CompletableFuture<Done> list(ShardCopy copy) {
         });
     }
 
-private CompletableFuture<Done> look(ShardCopy copy) {
-long startNs = loop.nowNs();
-List<Part> parts = log.partsOf(copy.shard);
-Set<SegmentId> ids = parts.stream().map(Part::id).collect(toCollection(TreeSet::new));
-Set<SegmentId> earlier = copy.seen;
-long earlierNs = copy.seenNs;
-copy.seen = ids;
-copy.seenNs = startNs;
-copy.lengths.keySet().forEach(sweeper::watch);
-copy.lengths.keySet().retainAll(ids);
-if (context.registry().retention().compareTo(period) < 0 && (earlier == null || Collections.disjoint(earlier, ids))) {
-// Cleanup outruns the turns, so the log has nothing from before the last. If it stops, the next turn copies all.
-if (earlier != null) { copy.wholeAsOfNs = earlierNs; copy.wasWhole = true; }
-returnWithin(copy, period.dividedBy(2));
-return Done.now();
-}
-// A drain's copy was packed before it joined the log.
-boolean hasNewCopy = ids.stream().anyMatch(id -> Keys.isCopy(id) && !copy.lengths.containsKey(id));
-return (hasNewCopy ? list(copy) : Done.now()).thenCompose(done -> catchUp(copy, parts, startNs));
-}
+    private CompletableFuture<Done> look(ShardCopy copy) {
+        long startNs = loop.nowNs();
+        List<Part> parts = log.partsOf(copy.shard);
+        Set<SegmentId> ids = parts.stream().map(Part::id).collect(toCollection(TreeSet::new));
+        Set<SegmentId> earlier = copy.seen;
+        long earlierNs = copy.seenNs;
+        copy.seen = ids;
+        copy.seenNs = startNs;
+        copy.lengths.keySet().forEach(sweeper::watch);
+        copy.lengths.keySet().retainAll(ids);
+        if (context.registry().retention().compareTo(period) < 0
+                && (earlier == null || Collections.disjoint(earlier, ids))) {
+            // Cleanup outruns the turns, so the log has nothing from before the last. If it stops, the next turn copies
+            // all.
+            if (earlier != null) {
+                copy.wholeAsOfNs = earlierNs;
+                copy.wasWhole = true;
+            }
+            returnWithin(copy, period.dividedBy(2));
+            return Done.now();
+        }
+        // A drain's copy was packed before it joined the log.
+        boolean hasNewCopy = ids.stream().anyMatch(id -> Keys.isCopy(id) && !copy.lengths.containsKey(id));
+        return (hasNewCopy ? list(copy) : Done.now()).thenCompose(done -> catchUp(copy, parts, startNs));
+    }
 
-/** A segment that cannot be read does not keep later ones from the bucket. */
-private CompletableFuture<Done> catchUp(ShardCopy copy, List<Part> parts, long startNs) {
+    /** A segment that cannot be read does not keep later ones from the bucket. */
+    private CompletableFuture<Done> catchUp(ShardCopy copy, List<Part> parts, long startNs) {
         List<Failure> unread = new ArrayList<>();
         CompletableFuture<Done> all = Done.now();
         for (Part part : parts) {
@@ -269,10 +288,21 @@ private CompletableFuture<Done> catchUp(ShardCopy copy, List<Part> parts, long s
         } else if (!log.isWanted() || !copy.equals(shards.get(copy.shard))) {
             packed.completeExceptionally(Failure.conflict("this service no longer copies it"));
         } else {
-// A put that fails may have landed, so the sweeper hears of it either way.
-loop.when(store.copy(part, from, part.length()).whenComplete((stored, error) -> sweeper.watch(part.id())),
-stored -> { copy.lengths.put(part.id(), stored.pack().next()); packOn(copy, part, unread, packed); },
-failure -> {
-if (SpareStore.isOfBucket(failure)) { packed.completeExceptionally(failure); } else { unread.add(failure); packed.complete(Done.DONE); }
-});
-} } }
+            // A put that fails may have landed, so the sweeper hears of it either way.
+            loop.when(
+                    store.copy(part, from, part.length()).whenComplete((stored, error) -> sweeper.watch(part.id())),
+                    stored -> {
+                        copy.lengths.put(part.id(), stored.pack().next());
+                        packOn(copy, part, unread, packed);
+                    },
+                    failure -> {
+                        if (SpareStore.isOfBucket(failure)) {
+                            packed.completeExceptionally(failure);
+                        } else {
+                            unread.add(failure);
+                            packed.complete(Done.DONE);
+                        }
+                    });
+        }
+    }
+}

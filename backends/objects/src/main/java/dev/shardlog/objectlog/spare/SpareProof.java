@@ -1,6 +1,5 @@
 package dev.shardlog.objectlog.spare;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
 import dev.shardlog.loglet.ReleasedLog.Part;
@@ -46,7 +45,9 @@ final class SpareProof {
         return store.list(part.id()).thenCompose(listed -> {
             SpareProof proof = new SpareProof(loop, store, part, listed);
             proof.walk(0);
-            return proof.walked.thenCompose(done -> proof.awaitListing(LISTINGS)).thenApply(done -> proof.needless());
+            return proof.walked
+                    .thenCompose(done -> proof.awaitListing(LISTINGS))
+                    .thenApply(done -> proof.needless());
         });
     }
 
@@ -54,10 +55,13 @@ final class SpareProof {
         if (offset >= part.length()) {
             walked.complete(Done.DONE);
         } else {
-            loop.when(prove(offset), pack -> {
-                proved.add(pack);
-                walk(pack.next());
-            }, walked::completeExceptionally);
+            loop.when(
+                    prove(offset),
+                    pack -> {
+                        proved.add(pack);
+                        walk(pack.next());
+                    },
+                    walked::completeExceptionally);
         }
     }
 
@@ -78,7 +82,8 @@ final class SpareProof {
         long roomBytes = store.packBytes();
         for (long at = offset; at < part.length(); at = row.getLast().next()) {
             List<Sized> next = covering(at);
-            if (next.isEmpty() || next.getFirst().bytes() > Math.min(roomBytes, store.packBytes() / SMALL_PACKS_IN_ONE)) {
+            if (next.isEmpty()
+                    || next.getFirst().bytes() > Math.min(roomBytes, store.packBytes() / SMALL_PACKS_IN_ONE)) {
                 break;
             }
             roomBytes -= next.getFirst().bytes();
@@ -97,7 +102,13 @@ final class SpareProof {
 
     private CompletableFuture<Pack> firstSound(Iterator<Sized> candidates, long offset) {
         if (!candidates.hasNext()) {
-            return copy(offset, listed.stream().mapToLong(each -> each.pack().offset()).filter(start -> start > offset).min().orElse(part.length()));
+            return copy(
+                    offset,
+                    listed.stream()
+                            .mapToLong(each -> each.pack().offset())
+                            .filter(start -> start > offset)
+                            .min()
+                            .orElse(part.length()));
         }
         Sized candidate = candidates.next();
         return checked(candidate).exceptionallyCompose(error -> {
@@ -128,9 +139,13 @@ final class SpareProof {
 
     /** Only a pack that lies inside a longer, proved one. So two services never delete what the other relies on without a replacement. */
     private List<String> needless() {
-        return listed.stream().map(Sized::pack)
-                .filter(pack -> proved.stream().anyMatch(longer -> longer.offset() <= pack.offset() && pack.next() <= longer.next()
-                        && longer.next() - longer.offset() > pack.next() - pack.offset()))
-                .map(Pack::key).toList();
+        return listed.stream()
+                .map(Sized::pack)
+                .filter(pack -> proved.stream()
+                        .anyMatch(longer -> longer.offset() <= pack.offset()
+                                && pack.next() <= longer.next()
+                                && longer.next() - longer.offset() > pack.next() - pack.offset()))
+                .map(Pack::key)
+                .toList();
     }
 }

@@ -1,11 +1,11 @@
 package dev.shardlog.cluster.backends;
 
-import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.AddedBrokers;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Economy;
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
@@ -47,7 +47,7 @@ public final class BackendRegistry implements Registry {
     private final Metadata metadata;
     private final String backend;
     private final ShardOrder lineup = new ShardOrder();
-private final ArchivedChains archived = new ArchivedChains();
+    private final ArchivedChains archived = new ArchivedChains();
     private Map<String, Member> listed = Map.of();
     private Settings settings = ClusterState.UNCREATED.settings();
     private Map<String, Stored> values = Map.of();
@@ -149,12 +149,19 @@ private final ArchivedChains archived = new ArchivedChains();
     }
 
     /** Brokers keep a segment that has left them until a recovery would know of that, since it would look for it there. */
-@Override public Fate fate(SegmentId segment) {
+    @Override
+    public Fate fate(SegmentId segment) {
         List<Shard> shards = metadata.state().shards();
-        if (segment.shard() >= shards.size()) { return new Fate.Open(); }
-Chain chain = shards.get(segment.shard()).chain();
-return !backend.equals(LogArchive.BACKEND) && chain.isArchived(segment) && archived.chainOf(segment.shard(), metadata.state()).isArchived(segment) ? new Fate.Dead() : chain.fate(segment);
-}
+        if (segment.shard() >= shards.size()) {
+            return new Fate.Open();
+        }
+        Chain chain = shards.get(segment.shard()).chain();
+        return !backend.equals(LogArchive.BACKEND)
+                        && chain.isArchived(segment)
+                        && archived.chainOf(segment.shard(), metadata.state()).isArchived(segment)
+                ? new Fate.Dead()
+                : chain.fate(segment);
+    }
 
     @Override
     public boolean isRebuilding() {

@@ -1,25 +1,22 @@
 package dev.shardlog.cluster.backends;
 
-import java.util.concurrent.CompletableFuture;
-import dev.shardlog.runtime.Done;
-import dev.shardlog.loglet.Placement;
-import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.cluster.Role;
-import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.ReleasedLog;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Presence;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** What is released on brokers, by the metadata alone: recorded ends, and the {@link StoredTails} of open segments. It asks no writer. */
@@ -51,49 +48,65 @@ public final class BrokersLog implements ReleasedLog {
         return LogArchive.isOn(metadata.state());
     }
 
-    
-
     @Override
     public int shards() {
         return metadata.state().shards().size();
     }
 
-@Override
-public List<Part> partsOf(int shard) {
-ClusterState state = latest(shard);
-return state.shard(shard).chain().segments().stream().filter(segment -> LogArchive.isCopied(state, segment)).map(this::partOf).toList();
-}
+    @Override
+    public List<Part> partsOf(int shard) {
+        ClusterState state = latest(shard);
+        return state.shard(shard).chain().segments().stream()
+                .filter(segment -> LogArchive.isCopied(state, segment))
+                .map(this::partOf)
+                .toList();
+    }
 
-@Override
-public List<Part> agedOf(int shard) {
-return isLatest(shard) ? LogArchive.aged(metadata.state(), shard).stream().map(this::partOf).toList() : List.of();
-}
+    @Override
+    public List<Part> agedOf(int shard) {
+        return isLatest(shard)
+                ? LogArchive.aged(metadata.state(), shard).stream()
+                        .map(this::partOf)
+                        .toList()
+                : List.of();
+    }
 
-@Override
-public Part copyOn(String backend, SegmentId id, Placement placement, long length) {
-return new Part(id, length, backends.apply(latest(id.shard()).backend(backend).name()).loglet(id, placement));
-}
+    @Override
+    public Part copyOn(String backend, SegmentId id, Placement placement, long length) {
+        return new Part(
+                id,
+                length,
+                backends.apply(latest(id.shard()).backend(backend).name()).loglet(id, placement));
+    }
 
-@Override
-public CompletableFuture<Done> replaceBySpare(SegmentId id, long asOf) {
-return metadata.commit(new CopyCommand.AdoptSpare(id, asOf)).thenApply(state -> Done.DONE);
-}
+    @Override
+    public CompletableFuture<Done> replaceBySpare(SegmentId id, long asOf) {
+        return metadata.commit(new CopyCommand.AdoptSpare(id, asOf)).thenApply(state -> Done.DONE);
+    }
 
-private Part partOf(Segment segment) {
-ClusterState state = metadata.state();
-if (tailsVersion != state.version()) { tailsVersion = state.version(); tails = StoredTails.recordedIn(state); }
-Segment.End end = segment.end();
-return new Part(segment.storedAs(), end != null ? end.length() : tails.getOrDefault(segment.id(), (long) segment.openingLength()),
-backends.apply(segment.backend()).loglet(segment.storedAs(), segment.placement()));
-}
+    private Part partOf(Segment segment) {
+        ClusterState state = metadata.state();
+        if (tailsVersion != state.version()) {
+            tailsVersion = state.version();
+            tails = StoredTails.recordedIn(state);
+        }
+        Segment.End end = segment.end();
+        return new Part(
+                segment.storedAs(),
+                end != null ? end.length() : tails.getOrDefault(segment.id(), (long) segment.openingLength()),
+                backends.apply(segment.backend()).loglet(segment.storedAs(), segment.placement()));
+    }
 
-private ClusterState latest(int shard) {
-if (!isLatest(shard)) { throw Failure.retryable("the metadata may not be the latest"); }
-return metadata.state();
-}
+    private ClusterState latest(int shard) {
+        if (!isLatest(shard)) {
+            throw Failure.retryable("the metadata may not be the latest");
+        }
+        return metadata.state();
+    }
 
-/** Old metadata would use segment ids again. The archive takes this node's join only if the metadata is not old. */
-private boolean isLatest(int shard) {
-return ArchiveState.of(metadata.state()).covers(joinedAt) && !metadata.state().shard(shard).chain().isRebuilding();
-}
+    /** Old metadata would use segment ids again. The archive takes this node's join only if the metadata is not old. */
+    private boolean isLatest(int shard) {
+        return ArchiveState.of(metadata.state()).covers(joinedAt)
+                && !metadata.state().shard(shard).chain().isRebuilding();
+    }
 }

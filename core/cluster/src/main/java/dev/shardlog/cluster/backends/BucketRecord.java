@@ -1,6 +1,5 @@
 package dev.shardlog.cluster.backends;
 
-import dev.shardlog.cluster.Stored;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,6 +8,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Stored;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
@@ -52,12 +52,12 @@ public final class BucketRecord implements Register {
     }
 
     /** Whether a backend's bucket has had one label since a version, and is not being moved. */
-public static boolean isSameSince(ClusterState state, String backend, long version) {
-Stored label = state.values().get(BACKENDS + backend);
-return label != null && label.version() <= version && !new String(label.bytes(), UTF_8).startsWith(MOVING);
-}
+    public static boolean isSameSince(ClusterState state, String backend, long version) {
+        Stored label = state.values().get(BACKENDS + backend);
+        return label != null && label.version() <= version && !new String(label.bytes(), UTF_8).startsWith(MOVING);
+    }
 
-/** The segments of which a backend is known to have stored something. */
+    /** The segments of which a backend is known to have stored something. */
     public static List<Registry.Linked> storedSegments(ClusterState state, String backend) {
         return state.shards().stream()
                 .flatMap(shard -> shard.chain().segments().stream())

@@ -34,7 +34,7 @@ public final class SettingsEndpoints {
     private static final String OBJECT_LOG = "object_log";
     private static final String COMPRESSION = "compression";
     private static final String ARCHIVE = "archive";
-private static final String BROKER_RETENTION = "broker_retention";
+    private static final String BROKER_RETENTION = "broker_retention";
     private static final int MOST_REPLICAS = 1000;
     private static final Duration LONGEST_RETENTION = Duration.ofDays(36_500);
 
@@ -52,10 +52,18 @@ private static final String BROKER_RETENTION = "broker_retention";
 
     public CompletableFuture<Reply> set(ApiCall call) {
         JsonBody body = JsonBody.parse(
-                call.body(), FORMAT, RETENTION, REPLICAS, PARTITIONS, CHANGES, OBJECT_LOG, COMPRESSION, ARCHIVE, BROKER_RETENTION);
-        Long retentionMillis =
-                millis(body, RETENTION);
-Long brokerRetentionMillis = millis(body, BROKER_RETENTION);
+                call.body(),
+                FORMAT,
+                RETENTION,
+                REPLICAS,
+                PARTITIONS,
+                CHANGES,
+                OBJECT_LOG,
+                COMPRESSION,
+                ARCHIVE,
+                BROKER_RETENTION);
+        Long retentionMillis = millis(body, RETENTION);
+        Long brokerRetentionMillis = millis(body, BROKER_RETENTION);
         return surveyor.synced()
                 .thenCompose(state -> operators.commit(
                         call,
@@ -67,7 +75,8 @@ Long brokerRetentionMillis = millis(body, BROKER_RETENTION);
                                 flag(body, CHANGES, "true", "false"),
                                 flag(body, OBJECT_LOG, "thrifty", "fast"),
                                 flag(body, COMPRESSION, "true", "false"),
-                                flag(body, ARCHIVE, "on", "off"), brokerRetentionMillis)))
+                                flag(body, ARCHIVE, "on", "off"),
+                                brokerRetentionMillis)))
                 .thenApply(SettingsEndpoints::reply);
     }
 
@@ -92,11 +101,16 @@ Long brokerRetentionMillis = millis(body, BROKER_RETENTION);
         return Integer.parseInt(text);
     }
 
-private static @Nullable Long millis(JsonBody body, String key) {
-if (!body.has(key)) { return null; }
-return Periods.parse(body.text(key)).filter(period -> period.compareTo(LONGEST_RETENTION) <= 0)
-.orElseThrow(() -> Failure.invalid("'" + key + "' must be " + Periods.EXPECTED + ", up to " + LONGEST_RETENTION.toDays() + "d, not " + body.text(key))).toMillis();
-}
+    private static @Nullable Long millis(JsonBody body, String key) {
+        if (!body.has(key)) {
+            return null;
+        }
+        return Periods.parse(body.text(key))
+                .filter(period -> period.compareTo(LONGEST_RETENTION) <= 0)
+                .orElseThrow(() -> Failure.invalid("'" + key + "' must be " + Periods.EXPECTED + ", up to "
+                        + LONGEST_RETENTION.toDays() + "d, not " + body.text(key)))
+                .toMillis();
+    }
 
     /** Not this node's own, which may be the one that is left to upgrade. */
     private static int latestFormat(ClusterState state) {
@@ -109,7 +123,9 @@ return Periods.parse(body.text(key)).filter(period -> period.compareTo(LONGEST_R
     private static Reply reply(ClusterState state) {
         Map<String, String> settings = new TreeMap<>(Map.of(
                 ARCHIVE,
-                LogArchive.isOn(state) ? "on" : "off", BROKER_RETENTION, Periods.spell(LogArchive.brokerRetentionMillis(state)),
+                LogArchive.isOn(state) ? "on" : "off",
+                BROKER_RETENTION,
+                Periods.spell(LogArchive.brokerRetentionMillis(state)),
                 COMPRESSION,
                 Boolean.toString(Economy.compresses(state)),
                 OBJECT_LOG,
