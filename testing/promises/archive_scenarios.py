@@ -59,7 +59,7 @@ def archives(trial):
 
 
 def lost_brokers(trial):
-    """A restore reads the log from the bucket. Then only the bucket is left, and has every write that is a minute old."""
+    """A restore reads the log from the bucket. Then only that is left, and has every write that is a minute old."""
     cluster = boot(trial)
     feed = StockFeed(trial)
     feed.start()

@@ -22,7 +22,9 @@ public final class LogArchive {
 
     private static final String RETENTION_KEY = KEY + "/broker-retention";
 
-    /** A segment is open for up to an hour, so this leaves a quarter of an hour to move it within two. */
+    /** A segment is open for up to an hour, and its move takes some minutes. */
+private static final Duration BESIDES_RETENTION = Duration.ofMinutes(75);
+
     private static final Duration DEFAULT_RETENTION = Duration.ofMinutes(45);
 
     private LogArchive() {}
@@ -42,7 +44,8 @@ public final class LogArchive {
         return state.backend(backend).servedBy() == Role.BROKER && isKept(state);
     }
 
-    private static boolean isKept(ClusterState state) {
+    /** Whether it is on, and has a service. */
+public static boolean isKept(ClusterState state) {
         return isOn(state)
                 && state.members(Role.OBJECT_LOG).stream()
                         .anyMatch(service -> service.backend().equals(BACKEND) && !state.isLeaving(service.name()));
@@ -59,7 +62,13 @@ public final class LogArchive {
                 && !(state.settings().expected(Role.OBJECT_STORE).size() == 1 && BundledStore.holds(state, BACKEND));
     }
 
-    /** The segments that are due to leave the brokers. A takeover's checkpoint stays, so that writes never need the bucket. */
+    /** For how much of the log a backend needs room, while the bucket works. */
+public static long keptMillisOn(ClusterState state, String backend) {
+long retentionMillis = state.settings().retentionMillis();
+return covers(state, backend) && replacesBrokers(state) ? Math.min(retentionMillis, brokerRetentionMillis(state) + BESIDES_RETENTION.toMillis()) : retentionMillis;
+}
+
+/** The segments that are due to leave the brokers. A takeover's checkpoint stays, so that writes never need the bucket. */
     public static List<Segment> aged(ClusterState state, int shard) {
         Chain chain = state.shard(shard).chain();
         SegmentId young = SegmentAges.of(state).firstYoungerThan(brokerRetentionMillis(state), shard);

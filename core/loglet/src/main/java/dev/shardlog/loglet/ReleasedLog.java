@@ -1,5 +1,6 @@
 package dev.shardlog.loglet;
 
+import java.util.Optional;
 import dev.shardlog.runtime.Done;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +13,10 @@ public interface ReleasedLog {
     /** Whether a copy is wanted now. */
     boolean isWanted();
 
-    int shards();
+    /** Why nothing may be copied now, in words for an operator. */
+Optional<String> obstacle();
+
+int shards();
 
     /** Oldest first. */
     List<Part> partsOf(int shard);

@@ -80,7 +80,7 @@ public final class ObjectStore {
         Map<String, Long> figures = new TreeMap<>();
         figures.put(Condition.STORED_BYTES, node.local().space().logBytes());
         figures.put(Condition.FREE_BYTES, node.local().space().usableBytes());
-        figures.put("snapshot_bytes", node.local().space().otherBytes());
+        figures.put(Condition.SNAPSHOT_BYTES, node.local().space().otherBytes());
         figures.put("damaged_files_found", node.local().damageFound());
         for (Imposer.Operation operation : Imposer.Operation.values()) {
             figures.put(operation.figure(), imposer.count(operation));

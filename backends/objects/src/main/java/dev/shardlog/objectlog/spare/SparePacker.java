@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog.spare;
 
+import java.util.function.Function;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.shardlog.bucket.CleanupFailures;
@@ -138,7 +139,7 @@ public final class SparePacker {
     }
 
     public List<String> problems() {
-        return Stream.concat(failures.problems().stream(), mover.problems().stream())
+        return Stream.of(failures.problems().stream(), mover.problems().stream(), log.obstacle().stream()).flatMap(Function.identity())
                 .toList();
     }
 

@@ -1,5 +1,7 @@
 package dev.shardlog.cluster.backends;
 
+import java.util.Optional;
+import dev.shardlog.runtime.Loop;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.CopyCommand;
@@ -24,14 +26,15 @@ public final class BrokersLog implements ReleasedLog {
     private final Metadata metadata;
     private final Presence presence;
     private final Function<String, Backend> backends;
-    private long joinedAt = Long.MAX_VALUE;
+    private final SpareRoom room;
+private long joinedAt = Long.MAX_VALUE;
     private Map<SegmentId, Long> tails = Map.of();
     private long tailsVersion;
 
-    public BrokersLog(Metadata metadata, Presence presence, Function<String, Backend> backends) {
+    public BrokersLog(Loop loop, Metadata metadata, Presence presence, Function<String, Backend> backends) {
         this.metadata = metadata;
         this.presence = presence;
-        this.backends = backends;
+        this.backends = backends; this.room = new SpareRoom(loop, metadata);
         metadata.onChange(this::noticeJoin);
         noticeJoin();
     }
@@ -48,14 +51,15 @@ public final class BrokersLog implements ReleasedLog {
         return LogArchive.isOn(metadata.state());
     }
 
-    @Override
-    public int shards() {
+    @Override public Optional<String> obstacle() { return room.lacking(); }
+
+@Override public int shards() {
         return metadata.state().shards().size();
     }
 
     @Override
     public List<Part> partsOf(int shard) {
-        ClusterState state = latest(shard);
+        ClusterState state = ifCopying(shard);
         return state.shard(shard).chain().segments().stream()
                 .filter(segment -> LogArchive.isCopied(state, segment))
                 .map(this::partOf)
@@ -64,8 +68,7 @@ public final class BrokersLog implements ReleasedLog {
 
     @Override
     public List<Part> agedOf(int shard) {
-        return isLatest(shard)
-                ? LogArchive.aged(metadata.state(), shard).stream()
+        return isLatest(shard) && obstacle().isEmpty() ? LogArchive.aged(metadata.state(), shard).stream()
                         .map(this::partOf)
                         .toList()
                 : List.of();
@@ -76,7 +79,7 @@ public final class BrokersLog implements ReleasedLog {
         return new Part(
                 id,
                 length,
-                backends.apply(latest(id.shard()).backend(backend).name()).loglet(id, placement));
+                backends.apply(ifCopying(id.shard()).backend(backend).name()).loglet(id, placement));
     }
 
     @Override
@@ -97,10 +100,10 @@ public final class BrokersLog implements ReleasedLog {
                 backends.apply(segment.backend()).loglet(segment.storedAs(), segment.placement()));
     }
 
-    private ClusterState latest(int shard) {
+    private ClusterState ifCopying(int shard) {
         if (!isLatest(shard)) {
-            throw Failure.retryable("the metadata may not be the latest");
-        }
+            throw Failure.retryable("the metadata may not be the latest"); }
+obstacle().ifPresent(why -> { throw Failure.retryable(why); });
         return metadata.state();
     }
 

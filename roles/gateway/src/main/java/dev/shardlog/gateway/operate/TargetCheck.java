@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.operate;
 
+import dev.shardlog.cluster.LogArchive;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -124,7 +125,7 @@ public final class TargetCheck {
                         .sum()
                 * order.shards().size()
                 / state.shards().size();
-        long neededBytes = (long) (bytesPerSecond * (double) state.settings().retentionMillis() / 1000);
+        long neededBytes = (long) (bytesPerSecond * (double) LogArchive.keptMillisOn(state, order.to()) / 1000);
         Long freeBytes = room.freeBytes();
         return freeBytes == null || neededBytes <= freeBytes
                 ? Optional.empty()

@@ -1,5 +1,6 @@
 package dev.shardlog.node.config;
 
+import dev.shardlog.cluster.LogArchive;
 import static dev.shardlog.node.config.YamlFiles.YAML;
 import static dev.shardlog.node.config.YamlFiles.check;
 
@@ -58,7 +59,7 @@ public record ClusterOptions(
         boolean tls,
         boolean reserveMemory) {
     public static final String BROKERS = "brokers";
-    public static final String OBJECTS = "objects";
+    public static final String OBJECTS = LogArchive.BACKEND;
 
     private static final String AUTO = "auto";
     private static final int MAX_SHARDS = 4096;

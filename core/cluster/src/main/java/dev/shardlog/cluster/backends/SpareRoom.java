@@ -1,0 +1,47 @@
+package dev.shardlog.cluster.backends;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.LogArchive;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.status.BundledStore;
+import dev.shardlog.cluster.status.FreeSpace;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Keeps the copy of the brokers' log from filling a bundled store, which snapshots, the metadata's archive and a fallback need too. */
+final class SpareRoom {
+    private static final Duration MEASURE_EVERY = Duration.ofSeconds(10);
+    private static final int PART_LEFT = 8;
+
+    private List<String> cramped = List.of();
+
+    SpareRoom(Loop loop, Metadata metadata) {
+        loop.every(MEASURE_EVERY, () -> {
+            ClusterState state = metadata.state();
+            if (LogArchive.isKept(state) && BundledStore.holds(state, LogArchive.BACKEND)) {
+                loop.detach(metadata.conditions().thenAccept(conditions -> cramped = crampedStores(state, conditions)));
+            } else {
+                cramped = List.of();
+            }
+        });
+    }
+
+    static List<String> crampedStores(ClusterState state, Map<String, Condition> conditions) {
+        return FreeSpace.of(state, conditions, LogArchive.BACKEND).byNode().entrySet().stream()
+                .filter(free -> {
+                    Map<String, Long> figures = conditions.getOrDefault(free.getKey(), Condition.STARTING).figures();
+                    long used = figures.getOrDefault(Condition.STORED_BYTES, 0L) + figures.getOrDefault(Condition.SNAPSHOT_BYTES, 0L);
+                    return free.getValue() < (free.getValue() + used) / PART_LEFT;
+                })
+                .map(Map.Entry::getKey).toList();
+    }
+
+    Optional<String> lacking() {
+        return cramped.isEmpty() ? Optional.empty() : Optional.of("the brokers' log is not copied to the bucket, since less than an eighth is free on "
+                + String.join(", ", cramped) + "; add space, shorten the retention, or set archive=off");
+    }
+}
