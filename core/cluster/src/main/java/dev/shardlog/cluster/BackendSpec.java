@@ -14,6 +14,9 @@ public record BackendSpec(
         Role servedBy,
         boolean excluded,
         @Nullable Drain drain) {
+    /** Starts the key under which the metadata has the id on the label of a backend's bucket. */
+    public static final String LABELS = "buckets/backends/";
+
     /**
      * An order to move a backend's history.
      *

@@ -1,6 +1,5 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Destination;
 import dev.shardlog.log.Segment;
@@ -115,7 +114,7 @@ public sealed interface CopyCommand extends Command {
     record AdoptSpare(SegmentId stored, long asOf) implements CopyCommand {
         @Override
         public void applyTo(Draft draft) {
-            if (!BucketRecord.isSameSince(draft.before, LogArchive.BACKEND, asOf)) {
+            if (!LogArchive.hasSameBucketSince(draft.before, asOf)) {
                 throw Failure.conflict("the bucket's label has changed");
             }
             if (LogArchive.aged(draft.before, stored.shard()).stream()

@@ -1,10 +1,12 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.cluster.status.BundledStore;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Periods;
+import dev.shardlog.runtime.Register;
 import dev.shardlog.runtime.Wire;
 import java.time.Duration;
 import java.util.List;
@@ -23,7 +25,7 @@ public final class LogArchive {
     private static final String RETENTION_KEY = KEY + "/broker-retention";
 
     /** A segment is open for up to an hour, and its move takes some minutes. */
-private static final Duration BESIDES_RETENTION = Duration.ofMinutes(75);
+    private static final Duration BESIDES_RETENTION = Duration.ofMinutes(75);
 
     private static final Duration DEFAULT_RETENTION = Duration.ofMinutes(45);
 
@@ -45,7 +47,7 @@ private static final Duration BESIDES_RETENTION = Duration.ofMinutes(75);
     }
 
     /** Whether it is on, and has a service. */
-public static boolean isKept(ClusterState state) {
+    public static boolean isKept(ClusterState state) {
         return isOn(state)
                 && state.members(Role.OBJECT_LOG).stream()
                         .anyMatch(service -> service.backend().equals(BACKEND) && !state.isLeaving(service.name()));
@@ -63,12 +65,14 @@ public static boolean isKept(ClusterState state) {
     }
 
     /** For how much of the log a backend needs room, while the bucket works. */
-public static long keptMillisOn(ClusterState state, String backend) {
-long retentionMillis = state.settings().retentionMillis();
-return covers(state, backend) && replacesBrokers(state) ? Math.min(retentionMillis, brokerRetentionMillis(state) + BESIDES_RETENTION.toMillis()) : retentionMillis;
-}
+    public static long keptMillisOn(ClusterState state, String backend) {
+        long retentionMillis = state.settings().retentionMillis();
+        return covers(state, backend) && replacesBrokers(state)
+                ? Math.min(retentionMillis, brokerRetentionMillis(state) + BESIDES_RETENTION.toMillis())
+                : retentionMillis;
+    }
 
-/** The segments that are due to leave the brokers. A takeover's checkpoint stays, so that writes never need the bucket. */
+    /** The segments that are due to leave the brokers. A takeover's checkpoint stays, so that writes never need the bucket. */
     public static List<Segment> aged(ClusterState state, int shard) {
         Chain chain = state.shard(shard).chain();
         SegmentId young = SegmentAges.of(state).firstYoungerThan(brokerRetentionMillis(state), shard);
@@ -83,6 +87,14 @@ return covers(state, backend) && replacesBrokers(state) ? Math.min(retentionMill
     /** One without a checkpoint holds no write. */
     public static boolean isCopied(ClusterState state, Segment segment) {
         return segment.checkpointed() && state.backend(segment.backend()).servedBy() == Role.BROKER;
+    }
+
+    /** Whether the bucket has had one label since a version, and is not being moved. */
+    static boolean hasSameBucketSince(ClusterState state, long version) {
+        Stored label = state.values().get(BackendSpec.LABELS + BACKEND);
+        return label != null
+                && label.version() <= version
+                && !new String(label.bytes(), UTF_8).startsWith(Register.MOVING);
     }
 
     static void set(Draft draft, boolean on) {

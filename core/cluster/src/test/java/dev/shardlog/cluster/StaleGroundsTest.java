@@ -1,9 +1,6 @@
 package dev.shardlog.cluster;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.shardlog.runtime.Register;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +13,7 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Register;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +21,13 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Commands that give up a copy, and that commit in another state than the one in which they were decided. */
 final class StaleGroundsTest {
     private static final long RETENTION = 20_000;
-private static final String LABEL = "buckets/backends/objects";
+    private static final String LABEL = "buckets/backends/objects";
     private static final SegmentId ENDED = new SegmentId(0, 1, 0);
     private static final SegmentId OPEN = new SegmentId(0, 1, 1);
     private static final Command TRIM = new ChainCommand.Trim(List.of(OPEN), RETENTION);
@@ -228,47 +228,50 @@ private static final String LABEL = "buckets/backends/objects";
         assertThat(state.hasLeft("a1")).isTrue();
     }
 
-/** The first segment is as old as the brokers keep it, and its packs have just been proved. */
-private Command proveSpare() {
-apply(Command.Put.replacing(state, LABEL, "1".getBytes(UTF_8)));
-apply(new SegmentAges(state, 1).commit());
-Command adopt = new CopyCommand.AdoptSpare(ENDED, state.version());
-apply(new SegmentAges(state, LogArchive.brokerRetentionMillis(state)).commit());
-assertRefused(adopt, "not due");
-apply(new SegmentAges(state, 1 + LogArchive.brokerRetentionMillis(state)).commit());
-assertThat(state.apply(adopt).isInUse("brokers")).isFalse();
-return adopt;
-}
+    /** The first segment is as old as the brokers keep it, and its packs have just been proved. */
+    private Command proveSpare() {
+        apply(Command.Put.replacing(state, LABEL, "1".getBytes(UTF_8)));
+        apply(new SegmentAges(state, 1).commit());
+        Command adopt = new CopyCommand.AdoptSpare(ENDED, state.version());
+        apply(new SegmentAges(state, LogArchive.brokerRetentionMillis(state)).commit());
+        assertRefused(adopt, "not due");
+        apply(new SegmentAges(state, 1 + LogArchive.brokerRetentionMillis(state)).commit());
+        assertThat(state.apply(adopt).isInUse("brokers")).isFalse();
+        return adopt;
+    }
 
-static Stream<Command> reasonsToStayOnBrokers() {
-return Stream.of(SettingsCommand.Configure.archiving(false), SettingsCommand.Configure.retainingOnBrokers(Long.MAX_VALUE / 2),
-new OrderCommand.Exclude("objects", true), join("lone-store", Role.OBJECT_STORE, ""));
-}
+    static Stream<Command> reasonsToStayOnBrokers() {
+        return Stream.of(
+                SettingsCommand.Configure.archiving(false),
+                SettingsCommand.Configure.retainingOnBrokers(Long.MAX_VALUE / 2),
+                new OrderCommand.Exclude("objects", true),
+                join("lone-store", Role.OBJECT_STORE, ""));
+    }
 
-@ParameterizedTest
-@MethodSource("reasonsToStayOnBrokers")
-void aSegmentStaysOnBrokersIfAReasonComesAfterItsProof(Command reason) {
-Command adopt = proveSpare();
-apply(reason);
-assertRefused(adopt, "not due");
-}
+    @ParameterizedTest
+    @MethodSource("reasonsToStayOnBrokers")
+    void aSegmentStaysOnBrokersIfAReasonComesAfterItsProof(Command reason) {
+        Command adopt = proveSpare();
+        apply(reason);
+        assertRefused(adopt, "not due");
+    }
 
-@Test
-void noProofCountsWhileTheBucketIsMoved() {
-Command adopt = proveSpare();
-apply(Command.Put.replacing(state, LABEL, (Register.MOVING + 1).getBytes(UTF_8)));
-assertRefused(adopt, "label");
-assertRefused(new CopyCommand.AdoptSpare(ENDED, state.version()), "label");
-}
+    @Test
+    void noProofCountsWhileTheBucketIsMoved() {
+        Command adopt = proveSpare();
+        apply(Command.Put.replacing(state, LABEL, (Register.MOVING + 1).getBytes(UTF_8)));
+        assertRefused(adopt, "label");
+        assertRefused(new CopyCommand.AdoptSpare(ENDED, state.version()), "label");
+    }
 
-@Test
-void aCopyThatTheBucketLacksIsAdoptedOnBrokersOnlyWhileTheArchiveIsOff() {
-SegmentId copy = Chain.copyId(0, 1);
-Command adopt = new CopyCommand.AdoptCopy(ENDED, copy, new Destination("east", on("e1")));
-apply(join("e1", Role.BROKER, "east"), drain("brokers", "east"), new CopyCommand.BeginCopy(copy));
-assertRefused(adopt, "lacks the copy");
+    @Test
+    void aCopyThatTheBucketLacksIsAdoptedOnBrokersOnlyWhileTheArchiveIsOff() {
+        SegmentId copy = Chain.copyId(0, 1);
+        Command adopt = new CopyCommand.AdoptCopy(ENDED, copy, new Destination("east", on("e1")));
+        apply(join("e1", Role.BROKER, "east"), drain("brokers", "east"), new CopyCommand.BeginCopy(copy));
+        assertRefused(adopt, "lacks the copy");
 
-apply(SettingsCommand.Configure.archiving(false), adopt);
-assertThat(state.isInUse("brokers")).isFalse();
-}
+        apply(SettingsCommand.Configure.archiving(false), adopt);
+        assertThat(state.isInUse("brokers")).isFalse();
+    }
 }

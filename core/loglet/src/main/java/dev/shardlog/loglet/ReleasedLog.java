@@ -1,8 +1,8 @@
 package dev.shardlog.loglet;
 
-import java.util.Optional;
 import dev.shardlog.runtime.Done;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The part of another backend's log that a backend should keep a spare copy of: see {@link Backend#spares}. */
@@ -14,9 +14,12 @@ public interface ReleasedLog {
     boolean isWanted();
 
     /** Why nothing may be copied now, in words for an operator. */
-Optional<String> obstacle();
+    Optional<String> obstacle();
 
-int shards();
+    int shards();
+
+    /** The cluster's time. */
+    long nowMicros();
 
     /** Oldest first. */
     List<Part> partsOf(int shard);

@@ -41,8 +41,8 @@ public record Condition(
     /** The log data on the disk of a broker or an object store. */
     public static final String STORED_BYTES = "stored_bytes";
 
-/** All else that a bundled store holds: snapshots, and the archives. */
-public static final String SNAPSHOT_BYTES = "snapshot_bytes";
+    /** All else that a bundled store holds: snapshots, and the archives. */
+    public static final String SNAPSHOT_BYTES = "snapshot_bytes";
 
     /** What new writes may still fill on that disk; 0 while they are refused. */
     public static final String FREE_BYTES = "free_bytes";

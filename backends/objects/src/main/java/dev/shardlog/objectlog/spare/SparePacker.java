@@ -1,6 +1,5 @@
 package dev.shardlog.objectlog.spare;
 
-import java.util.function.Function;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.shardlog.bucket.CleanupFailures;
@@ -28,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -139,7 +139,8 @@ public final class SparePacker {
     }
 
     public List<String> problems() {
-        return Stream.of(failures.problems().stream(), mover.problems().stream(), log.obstacle().stream()).flatMap(Function.identity())
+        return Stream.of(failures.problems().stream(), mover.problems().stream(), log.obstacle().stream())
+                .flatMap(Function.identity())
                 .toList();
     }
 
@@ -167,12 +168,12 @@ public final class SparePacker {
         }
     }
 
-    /** Phases go by the wall clock, so an heir keeps them. A turn that was due a moment ago may have been missed, and is taken now. */
+    /** Phases go by the cluster's time, so an heir keeps them. A turn that was due a moment ago may have been missed, and is taken now. */
     private long firstTurnNs(int shard) {
         long periodNs = period.toNanos();
         long missedNs = periodNs / 3;
-        long wallNs = Math.floorMod(loop.wallMicros(), periodNs / 1000) * 1000;
-        return loop.nowNs() - missedNs + Math.floorMod(periodNs / log.shards() * shard - wallNs + missedNs, periodNs);
+        long timeNs = Math.floorMod(log.nowMicros(), periodNs / 1000) * 1000;
+        return loop.nowNs() - missedNs + Math.floorMod(periodNs / log.shards() * shard - timeNs + missedNs, periodNs);
     }
 
     private void startTurns() {
@@ -199,15 +200,11 @@ public final class SparePacker {
                 failure -> {
                     LOG.debug("cannot copy shard {} to the bucket: {}", copy.shard, failure.getMessage());
                     if (!copy.failing) {
-                        returnWithin(copy, period.dividedBy(6));
+                        copy.dueNs = loop.nowNs() + Math.min(copy.phaseNs - loop.nowNs(), period.toNanos() / 6);
                     }
                     copy.failing = true;
                     endTurn(copy);
                 });
-    }
-
-    private void returnWithin(ShardCopy copy, Duration most) {
-        copy.dueNs = loop.nowNs() + Math.min(copy.phaseNs - loop.nowNs(), most.toNanos());
     }
 
     private void endTurn(ShardCopy copy) {
@@ -250,7 +247,7 @@ public final class SparePacker {
                 copy.wholeAsOfNs = earlierNs;
                 copy.wasWhole = true;
             }
-            returnWithin(copy, period.dividedBy(2));
+            copy.dueNs = startNs + period.toNanos() / 2;
             return Done.now();
         }
         // A drain's copy was packed before it joined the log.

@@ -1,7 +1,5 @@
 package dev.shardlog.cluster.backends;
 
-import java.util.Optional;
-import dev.shardlog.runtime.Loop;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.CopyCommand;
@@ -15,9 +13,11 @@ import dev.shardlog.loglet.ReleasedLog;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -27,14 +27,15 @@ public final class BrokersLog implements ReleasedLog {
     private final Presence presence;
     private final Function<String, Backend> backends;
     private final SpareRoom room;
-private long joinedAt = Long.MAX_VALUE;
+    private long joinedAt = Long.MAX_VALUE;
     private Map<SegmentId, Long> tails = Map.of();
     private long tailsVersion;
 
     public BrokersLog(Loop loop, Metadata metadata, Presence presence, Function<String, Backend> backends) {
         this.metadata = metadata;
         this.presence = presence;
-        this.backends = backends; this.room = new SpareRoom(loop, metadata);
+        this.backends = backends;
+        this.room = new SpareRoom(loop, metadata);
         metadata.onChange(this::noticeJoin);
         noticeJoin();
     }
@@ -51,9 +52,18 @@ private long joinedAt = Long.MAX_VALUE;
         return LogArchive.isOn(metadata.state());
     }
 
-    @Override public Optional<String> obstacle() { return room.lacking(); }
+    @Override
+    public Optional<String> obstacle() {
+        return room.lacking();
+    }
 
-@Override public int shards() {
+    @Override
+    public long nowMicros() {
+        return metadata.nowMicros();
+    }
+
+    @Override
+    public int shards() {
         return metadata.state().shards().size();
     }
 
@@ -68,7 +78,8 @@ private long joinedAt = Long.MAX_VALUE;
 
     @Override
     public List<Part> agedOf(int shard) {
-        return isLatest(shard) && obstacle().isEmpty() ? LogArchive.aged(metadata.state(), shard).stream()
+        return isLatest(shard) && obstacle().isEmpty()
+                ? LogArchive.aged(metadata.state(), shard).stream()
                         .map(this::partOf)
                         .toList()
                 : List.of();
@@ -102,8 +113,11 @@ private long joinedAt = Long.MAX_VALUE;
 
     private ClusterState ifCopying(int shard) {
         if (!isLatest(shard)) {
-            throw Failure.retryable("the metadata may not be the latest"); }
-obstacle().ifPresent(why -> { throw Failure.retryable(why); });
+            throw Failure.retryable("the metadata may not be the latest");
+        }
+        obstacle().ifPresent(why -> {
+            throw Failure.retryable(why);
+        });
         return metadata.state();
     }
 

@@ -3,12 +3,12 @@ package dev.shardlog.cluster.backends;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.Stored;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
@@ -25,7 +25,7 @@ public final class BucketRecord implements Register {
     /** Starts the key of each label's id in the metadata. */
     public static final String PREFIX = "buckets/";
 
-    private static final String BACKENDS = PREFIX + "backends/";
+    private static final String BACKENDS = BackendSpec.LABELS;
 
     private final Metadata metadata;
     private final String key;
@@ -49,12 +49,6 @@ public final class BucketRecord implements Register {
     /** The backend whose label's id has this key, if any. */
     public static @Nullable String backendOf(String key) {
         return key.startsWith(BACKENDS) ? key.substring(BACKENDS.length()) : null;
-    }
-
-    /** Whether a backend's bucket has had one label since a version, and is not being moved. */
-    public static boolean isSameSince(ClusterState state, String backend, long version) {
-        Stored label = state.values().get(BACKENDS + backend);
-        return label != null && label.version() <= version && !new String(label.bytes(), UTF_8).startsWith(MOVING);
     }
 
     /** The segments of which a backend is known to have stored something. */

@@ -1,9 +1,9 @@
 package dev.shardlog.cluster.backends;
 
+import dev.shardlog.cluster.BundledStore;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.cluster.status.BundledStore;
 import dev.shardlog.cluster.status.FreeSpace;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
@@ -33,15 +33,21 @@ final class SpareRoom {
     static List<String> crampedStores(ClusterState state, Map<String, Condition> conditions) {
         return FreeSpace.of(state, conditions, LogArchive.BACKEND).byNode().entrySet().stream()
                 .filter(free -> {
-                    Map<String, Long> figures = conditions.getOrDefault(free.getKey(), Condition.STARTING).figures();
-                    long used = figures.getOrDefault(Condition.STORED_BYTES, 0L) + figures.getOrDefault(Condition.SNAPSHOT_BYTES, 0L);
+                    Map<String, Long> figures = conditions
+                            .getOrDefault(free.getKey(), Condition.STARTING)
+                            .figures();
+                    long used = figures.getOrDefault(Condition.STORED_BYTES, 0L)
+                            + figures.getOrDefault(Condition.SNAPSHOT_BYTES, 0L);
                     return free.getValue() < (free.getValue() + used) / PART_LEFT;
                 })
-                .map(Map.Entry::getKey).toList();
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     Optional<String> lacking() {
-        return cramped.isEmpty() ? Optional.empty() : Optional.of("the brokers' log is not copied to the bucket, since less than an eighth is free on "
-                + String.join(", ", cramped) + "; add space, shorten the retention, or set archive=off");
+        return cramped.isEmpty()
+                ? Optional.empty()
+                : Optional.of("the brokers' log is not copied to the bucket, since less than an eighth is free on "
+                        + String.join(", ", cramped) + "; add space, shorten the retention, or set archive=off");
     }
 }

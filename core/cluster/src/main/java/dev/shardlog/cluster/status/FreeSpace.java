@@ -1,5 +1,6 @@
 package dev.shardlog.cluster.status;
 
+import dev.shardlog.cluster.BundledStore;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;

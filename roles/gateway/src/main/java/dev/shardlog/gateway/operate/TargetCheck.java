@@ -1,6 +1,5 @@
 package dev.shardlog.gateway.operate;
 
-import dev.shardlog.cluster.LogArchive;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,6 +7,7 @@ import dev.shardlog.client.api.Sizes;
 import dev.shardlog.client.api.SwitchOrder.Check;
 import dev.shardlog.client.api.SwitchOrder.Trial;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Role;

@@ -1,10 +1,10 @@
 package dev.shardlog.node.config;
 
-import dev.shardlog.cluster.LogArchive;
 import static dev.shardlog.node.config.YamlFiles.YAML;
 import static dev.shardlog.node.config.YamlFiles.check;
 
 import dev.shardlog.bucket.Impose;
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.runtime.Periods;

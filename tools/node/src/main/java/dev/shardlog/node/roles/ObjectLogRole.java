@@ -53,7 +53,8 @@ final class ObjectLogRole {
                     bucket.presence(),
                     ObjectTuning.DEFAULT.withMemory(Runtime.getRuntime().maxMemory() / 3));
             if (backend.equals(ClusterOptions.OBJECTS)) {
-                service.keepSpareOf(new BrokersLog(host.loop(), metadata, host.presence(), new Backends(host)), SparePacker.PERIOD);
+                service.keepSpareOf(
+                        new BrokersLog(host.loop(), metadata, host.presence(), new Backends(host)), SparePacker.PERIOD);
             }
             return service;
         });

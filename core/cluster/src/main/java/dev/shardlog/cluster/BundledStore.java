@@ -1,8 +1,5 @@
-package dev.shardlog.cluster.status;
+package dev.shardlog.cluster;
 
-import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Member;
-import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
 import java.util.List;
 import java.util.Optional;
