@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Looks at the brokers' disks, to see whether every copy exists that a green cluster claims. */
@@ -112,6 +113,14 @@ final class Copies {
     }
 
     private static Stream<Block> soundBlocks(SimCluster cluster, Segment segment) {
+        if (segment.backend().equals(SimCluster.OBJECTS)) {
+            return cluster.bucket().objects().values().stream()
+                    .flatMap(bytes -> IntStream.range(0, bytes.length)
+                            .boxed()
+                            .flatMap(at -> Stream.ofNullable(Block.parse(bytes, at, bytes.length))))
+                    .filter(block -> block.segment().equals(segment.id()));
+        }
+
         return cluster.names(Role.BROKER).stream()
                 .flatMap(broker -> cluster.node(broker).disk().peekSynced().stream())
                 .flatMap(bytes -> StoredBlocks.in("", bytes).values().stream())

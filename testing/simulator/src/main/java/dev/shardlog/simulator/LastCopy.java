@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
+import dev.shardlog.reader.Page;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.World;
@@ -13,7 +14,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Goes beyond what a cluster survives: it destroys every copy of one acknowledged block of an open segment, and kills the
+ * Goes beyond what a cluster survives: it destroys every broker's copy of one acknowledged block of an open segment, and kills the
  * segment's writer. That shard must say so and give no position twice, which {@link History} checks, and the others must go on.
  */
 final class LastCopy {
@@ -48,7 +49,7 @@ final class LastCopy {
             long offset = open.offsetOf(random.nextLong(open.start(), acked));
             strike(open, offset);
             world.runFor(Duration.ofSeconds(10));
-            check(open, clients.history());
+            check(open, offset, clients.history());
         }
     }
 
@@ -67,7 +68,7 @@ final class LastCopy {
         cluster.reboot(cluster.state().shard(SHARD).owner());
     }
 
-    private void check(Segment struck, History history) {
+    private void check(Segment struck, long offset, History history) {
         List<Long> before = IntStream.range(0, history.shards())
                 .mapToObj(history::ackedUntil)
                 .toList();
@@ -77,6 +78,15 @@ final class LastCopy {
                 "the other shards to take writes",
                 () -> IntStream.range(SHARD + 1, history.shards())
                         .allMatch(shard -> history.ackedUntil(shard) > before.get(shard)));
+        if (cluster.state().shard(SHARD).chain().isArchived(struck.id())) {
+            // The bucket had a copy after all, which must be the write that was acknowledged.
+            long position = struck.positionAfter(offset);
+            Page page = world.await(
+                    Clients.readerOn(cluster.attach("last-reader")).read(SHARD, position, 1, Duration.ofSeconds(20)));
+            History.check(!page.isEmpty(), "the bucket has what has left the brokers", SHARD, position);
+            history.read(SHARD, position, page, false);
+            return;
+        }
         History.check(
                 !cluster.trouble().isEmpty()
                         || cluster.state().shard(SHARD).chain().head() > struck.start(),
