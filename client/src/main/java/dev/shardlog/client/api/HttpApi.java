@@ -188,7 +188,11 @@ public final class HttpApi implements AutoCloseable {
 
     /** If its outcome is unknown, revoke the name and create it again: the cluster tells a token only once. */
     public CompletableFuture<TokenList.Created> createToken(String name, List<Principal.Right> rights) {
-        byte[] body = ApiJson.encode(new TokenList.Grant(rights));
+        return createToken(name, new TokenList.Grant(rights, null, null));
+    }
+
+    public CompletableFuture<TokenList.Created> createToken(String name, TokenList.Grant grant) {
+        byte[] body = ApiJson.encode(grant);
         return failover.send(new Call("PUT", "/_tokens/" + escape(name), body, JSON, TIMEOUT, false))
                 .thenApply(answer -> ApiJson.decode(answer, TokenList.Created.class));
     }

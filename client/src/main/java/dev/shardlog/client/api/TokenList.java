@@ -1,15 +1,31 @@
 package dev.shardlog.client.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.shardlog.runtime.Principal.Right;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The answer of {@code GET /_tokens}. */
 public record TokenList(List<Token> tokens) {
-    /** A named token, without its secret. */
-    public record Token(String name, List<Right> rights, String createdBy) {}
+    /** A named token, without its secret. Its limits are as in {@link dev.shardlog.runtime.Principal}. */
+    public record Token(
+            String name,
+            List<Right> rights,
+            String createdBy,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> indexes,
+            @Nullable Long expiresAt) {}
 
-    /** The body of {@code PUT /_tokens/NAME}. */
-    public record Grant(List<Right> rights) {}
+    /**
+     * The body of {@code PUT /_tokens/NAME}.
+     *
+     * @param indexes null for all
+     * @param expiresIn a period such as {@code 90d}, or null
+     */
+    public record Grant(
+            List<Right> rights,
+            @Nullable List<String> indexes,
+            @Nullable String expiresIn) {}
 
     /** Its answer, the only one that holds the token itself. */
     public record Created(String name, String token) {

@@ -12,6 +12,7 @@ import dev.shardlog.runtime.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -148,10 +149,7 @@ final class Caller extends Connection {
         long call = frame.call();
         Q request = service.type().cast(frame.body(service.type()));
         if (client != null && request instanceof Request.FromClient asked) {
-            if (asked.writes() && !client.may(Right.WRITE)) {
-                throw new Failure(Failure.Kind.DENIED, client.lacks(Right.WRITE));
-            }
-            asked.refuseWhatOnlyNodesMay();
+            authorize(client, asked);
         }
         Class<Q> type = service.type();
         countIfQuery(type, Integer.BYTES + frame.length());
@@ -159,6 +157,16 @@ final class Caller extends Connection {
                 service.handler().answer(request, part -> reply(Frames.PART, call, part, type)),
                 answer -> reply(Frames.ANSWER, call, answer, type),
                 failure -> refuse(call, failure));
+    }
+
+    private static void authorize(Principal client, Request.FromClient asked) {
+        if (!client.may(Right.WRITE) && (asked.writes() || client.rights().equals(List.of(Right.METRICS)))) {
+            throw new Failure(Failure.Kind.DENIED, client.lacks(Right.WRITE));
+        }
+        asked.refuseWhatOnlyNodesMay();
+        if (client.isLimited() && asked.writesTo(index -> !client.mayUse(index))) {
+            throw new Failure(Failure.Kind.DENIED, client.limit());
+        }
     }
 
     private void countIfQuery(Class<?> request, int bytes) {

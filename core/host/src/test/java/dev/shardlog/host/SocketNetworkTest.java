@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -44,7 +45,12 @@ class SocketNetworkTest {
     private static final Address ANY_PORT = new Address("127.0.0.1", 0);
 
     @WireName("test.echo")
-    record Echo(byte[] bytes) implements Request<byte[]>, Request.FromClient {}
+    record Echo(byte[] bytes) implements Request<byte[]>, Request.FromClient {
+        @Override
+        public boolean writesTo(Predicate<String> indexes) {
+            return indexes.test("echoes");
+        }
+    }
 
     @WireName("test.privileged")
     record Privileged(int number) implements Request<Integer>, Request.FromClient {
@@ -210,6 +216,17 @@ class SocketNetworkTest {
         });
         assertThatThrownBy(client.call(address, echo)::join).hasMessageContaining("the connection closed");
         assertThat(outcome(client.call(address, echo))).isEqualTo(Kind.DENIED);
+    }
+
+    @Test
+    void aLimitedClientWritesOnlyToItsIndexes() {
+        server.loop.execute(() -> server.network.admitOnly(
+                token -> new Principal("shop", List.of(Principal.Right.WRITE), List.of(token), null)));
+        Echo echo = new Echo(new byte[1]);
+        assertThat(outcome(new End(Credentials.client("echo*")).call(address, echo)))
+                .isNull();
+        assertThatThrownBy(new End(Credentials.client("echo")).call(address, echo)::join)
+                .hasMessageContaining("is limited to the indexes [echo]");
     }
 
     @Test

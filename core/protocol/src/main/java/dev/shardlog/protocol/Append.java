@@ -5,6 +5,7 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Entries for shards of one writer, joined end to end. Each is answered once, as soon as its own shard can.
@@ -27,6 +28,11 @@ public record Append(byte[] entries, long aliases, UsedNames pending)
     @Override
     public void refuseWhatOnlyNodesMay() {
         Entry.split(entries, 0, entries.length).forEach(Entry::refuseClusterOps);
+    }
+
+    @Override
+    public boolean writesTo(Predicate<String> indexes) {
+        return Entry.split(entries, 0, entries.length).stream().anyMatch(entry -> entry.mayWriteTo(indexes));
     }
 
     /** What became of an entry. */

@@ -3,6 +3,7 @@ package dev.shardlog.protocol;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,5 +47,10 @@ public record Detour(Address to, @Nullable Append append)
         if (append != null) {
             append.refuseWhatOnlyNodesMay();
         }
+    }
+
+    @Override
+    public boolean writesTo(Predicate<String> indexes) {
+        return append != null && append.writesTo(indexes);
     }
 }

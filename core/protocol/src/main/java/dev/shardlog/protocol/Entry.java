@@ -249,6 +249,16 @@ public final class Entry {
         }
     }
 
+    /** As {@link #writesTo}, for an entry that is not verified yet. */
+    boolean mayWriteTo(Predicate<String> indexes) {
+        int limit = at + size();
+        long next = writesAt();
+        while (limit - next >= WRITE_HEADER_BYTES) {
+            next += lengthOfWriteAt((int) next);
+        }
+        return next != limit || writesTo(indexes);
+    }
+
     /** Whether some write to a document names one of these indexes. It decodes a name only where it changes. */
     public boolean writesTo(Predicate<String> indexes) {
         int lastFrom = 0;

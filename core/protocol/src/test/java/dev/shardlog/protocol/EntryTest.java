@@ -3,6 +3,7 @@ package dev.shardlog.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import java.nio.ByteBuffer;
@@ -51,6 +52,16 @@ class EntryTest {
             assertThatThrownBy(append::refuseWhatOnlyNodesMay)
                     .hasMessage("only the cluster itself logs a " + op.label());
         }
+    }
+
+    @Test
+    void anAppendShowsEveryIndexThatItWritesToAlsoOnADetour() {
+        Append append =
+                new Append(bytesOf(Entry.of(0, List.of(Write.upsert("a", "1", "{}"), Write.delete("b", "1")))), 0);
+        Detour detour = new Detour(new Address("writer", 1), append);
+        assertThat(List.of("a", "b", "c"))
+                .filteredOn(index -> detour.writesTo(index::equals))
+                .containsExactly("a", "b");
     }
 
     /** The checksum is mended after each change, as a faulty client would have it, so that the structure is what is tested. */

@@ -1,5 +1,7 @@
 package dev.shardlog.runtime;
 
+import java.util.function.Predicate;
+
 /**
  * A message whose answer is an {@code R}. Requests are records that implement this interface directly, and they and
  * their answers are never changed once sent. Each has a {@link WireName}.
@@ -24,5 +26,10 @@ public interface Request<R> {
 
         /** Throws a {@link Failure} if it holds something that only a node may ask for. Not called when a node asks. */
         default void refuseWhatOnlyNodesMay() {}
+
+        /** Whether it would log a write to one of these indexes. */
+        default boolean writesTo(Predicate<String> indexes) {
+            return false;
+        }
     }
 }

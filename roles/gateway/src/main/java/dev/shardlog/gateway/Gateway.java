@@ -155,7 +155,7 @@ public final class Gateway implements HttpServer.Handler {
 
         this.about = nodes::about;
         routes.add(ANY_TOKEN, "GET /", call -> completedFuture(about.get()));
-        routes.add(MONITOR, "GET /metrics", metrics::scrape);
+        routes.add(Permission.METRICS, "GET /metrics", metrics::scrape);
         routes.add(ANY_TOKEN, "GET /_cluster/version", nodes::version, "local");
         new HealthEndpoint(loop, surveyor, offload).addTo(routes);
         new NodeEndpoints(node, surveyor).addTo(routes);

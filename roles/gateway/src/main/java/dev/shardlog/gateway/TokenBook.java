@@ -62,7 +62,13 @@ public final class TokenBook implements Tokens {
             Stored stored = state.values().get(PREFIX + parts.group(1));
             Entry entry = stored == null ? null : Entry.of(stored);
             if (entry != null && entry.hasSecret(parts.group(3))) {
-                return new Principal(entry.token().name(), entry.token().rights());
+                TokenList.Token known = entry.token();
+                if (known.expiresAt() != null && metadata.nowMicros() >= known.expiresAt()) {
+                    throw metadata.knowsTime()
+                            ? new Failure(Failure.Kind.DENIED, "the token '" + known.name() + "' has expired")
+                            : Failure.retryable("this node does not know the cluster's time yet");
+                }
+                return new Principal(known.name(), known.rights(), known.indexes(), known.expiresAt());
             }
         }
         throw new Failure(Failure.Kind.DENIED, "the token is wrong or revoked");

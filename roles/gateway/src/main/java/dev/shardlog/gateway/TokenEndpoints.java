@@ -1,5 +1,7 @@
 package dev.shardlog.gateway;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.shardlog.client.api.TokenList;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
@@ -10,22 +12,30 @@ import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Periods;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Principal.Right;
 import dev.shardlog.runtime.Wire;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, lists and revokes named tokens. Only the answer to its creation ever holds a token's secret. */
 final class TokenEndpoints {
     static final int MAX_TOKENS = 1000;
 
     private static final int SECRET_BYTES = 24;
+    private static final int MAX_INDEXES = 32;
+
+    private static final Duration LONGEST_LIFE = Duration.ofDays(3650);
 
     private final Operators operators;
     private final Surveyor surveyor;
@@ -45,7 +55,8 @@ final class TokenEndpoints {
 
     CompletableFuture<Reply> create(ApiCall call) {
         String name = name(call);
-        List<Right> rights = JsonBody.parse(call.body(), "rights").texts("rights").stream()
+        JsonBody body = JsonBody.parse(call.body(), "rights", "indexes", "expires_in");
+        List<Right> rights = body.texts("rights").stream()
                 .map(Right::labelled)
                 .distinct()
                 .sorted()
@@ -54,7 +65,8 @@ final class TokenEndpoints {
             throw Failure.invalid("'rights' is empty");
         }
         for (Right right : rights) {
-            if (!call.caller().may(right)) {
+            // An operator can read the metrics itself.
+            if (right != Right.METRICS && !call.caller().may(right)) {
                 throw new Failure(Failure.Kind.FORBIDDEN, call.caller().lacks(right) + ", so it cannot grant it");
             }
         }
@@ -62,7 +74,10 @@ final class TokenEndpoints {
         random.nextBytes(drawn);
         String secret = HexFormat.of().formatHex(drawn);
         String key = TokenBook.PREFIX + name;
-        Entry entry = new Entry(new TokenList.Token(name, rights, call.caller().name()), TokenBook.sha256(secret));
+        Entry entry = new Entry(
+                new TokenList.Token(
+                        name, rights, call.caller().name(), indexes(body, rights), expiry(body, call.caller())),
+                TokenBook.sha256(secret));
         return surveyor.synced().thenCompose(state -> {
             if (state.values(TokenBook.PREFIX).size() >= MAX_TOKENS) {
                 throw Failure.invalid("there are " + MAX_TOKENS + " tokens, which is the limit");
@@ -85,6 +100,35 @@ final class TokenEndpoints {
                         return Replies.ok(new TokenList.Created(name, TokenBook.spell(name, stored.version(), secret)));
                     });
         });
+    }
+
+    private static List<String> indexes(JsonBody body, List<Right> rights) {
+        if (!body.has("indexes")) {
+            return List.of();
+        }
+        List<String> indexes = body.texts("indexes");
+        if (indexes.isEmpty() || indexes.size() > MAX_INDEXES) {
+            throw Failure.invalid("'indexes' takes 1 to " + MAX_INDEXES + " names, each of which may end in a star");
+        }
+        if (!List.of(Right.READ, Right.WRITE).containsAll(rights)) {
+            throw Failure.invalid("only the rights read and write can be limited to indexes");
+        }
+        indexes.forEach(index -> WriteRules.checkIndex(index.replaceFirst("\\*\\z", "")));
+        return indexes;
+    }
+
+    /** A token that expires cannot make one that lasts longer. */
+    private @Nullable Long expiry(JsonBody body, Principal creator) {
+        if (!body.has("expires_in")) {
+            return creator.expiresAt();
+        }
+        Duration life = Periods.parse(body.text("expires_in"))
+                .filter(period -> period.isPositive() && period.compareTo(LONGEST_LIFE) <= 0)
+                .orElseThrow(() -> Failure.invalid(
+                        "'expires_in' must be " + Periods.EXPECTED + ", up to " + LONGEST_LIFE.toDays() + "d"));
+        return Math.min(
+                surveyor.nowMicros() + TimeUnit.MICROSECONDS.convert(life),
+                requireNonNullElse(creator.expiresAt(), Long.MAX_VALUE));
     }
 
     CompletableFuture<Reply> revoke(ApiCall call) {

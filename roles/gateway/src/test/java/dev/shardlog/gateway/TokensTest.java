@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.TokenList;
 import dev.shardlog.runtime.Principal.Right;
+import dev.shardlog.runtime.Wire;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,7 @@ class TokensTest {
                 GET /                              | read write operate
                 GET /_log/routes                   | read write operate
                 GET /_cluster/health               | read operate
-                GET /metrics                       | read operate
+                GET /metrics                       | read operate metrics
                 GET /_log/shards?tails=false       | read operate
                 GET /_log/shards/0/records         | read
                 GET /products/_doc/1               | read
@@ -95,6 +96,113 @@ class TokensTest {
     }
 
     @Test
+    void aLimitedTokenReachesNoOtherIndexByPathOrByBody() {
+        String token = await(served.api.createToken(
+                        "shop",
+                        new TokenList.Grant(List.of(Right.READ, Right.WRITE), List.of("products", "shop-*"), null)))
+                .token();
+        String table = """
+GET /NAME/_doc/1 |
+POST /NAME/_search |
+POST /products,NAME*/_count |
+POST /NAME/_append |
+POST /NAME/_delete_by_query |
+POST /products/_mget | {"docs": [{"_index": "NAME", "_id": "1"}]}
+POST /products/_msearch | {"index": ["products", "NAME"]};{};
+POST /_bulk | {"delete": {"_index": "NAME", "_id": "1"}};
+""";
+        table.lines().map(line -> line.split("\\|", 2)).forEach(row -> {
+            for (String name : List.of("shop-1", "shop", "products-2")) {
+                int status = status(
+                        token,
+                        row[0].strip().replace("NAME", name),
+                        row[1].strip().replace("NAME", name).replace(';', '\n'));
+                assertThat(status == 403)
+                        .as("%s with %s: %d", row[0], name, status)
+                        .isEqualTo(!name.equals("shop-1"));
+            }
+        });
+        assertThat(List.of(
+                        "POST /_search",
+                        "POST /_all/_search",
+                        "POST /products*/_search",
+                        "POST /,/_search",
+                        "GET /_mapping",
+                        "POST /_reindex",
+                        "GET /_log/shards/0/records",
+                        "GET /_log/rejections",
+                        "PUT /_log/producers/feed",
+                        "GET /_cluster/status",
+                        "GET /metrics"))
+                .allMatch(request -> status(token, request, "") == 403);
+        assertThat(status(token, "POST /_msearch", "{}\n{}\n")).isEqualTo(403);
+        assertThat(status(token, "POST /_msearch", "{\"index\": []}\n{}\n")).isEqualTo(403);
+    }
+
+    @Test
+    void aLimitedTokenCannotTakeAnotherNameAsItsIndexsAlias() {
+        try (Served searchable = new Served()) {
+            String token = await(searchable.api.createToken(
+                            "shop", new TokenList.Grant(List.of(Right.WRITE), List.of("shop"), null)))
+                    .token();
+            searchable
+                    .start(
+                            "PUT",
+                            "/shop",
+                            "{\"aliases\": {\"other\": {}}}".getBytes(UTF_8),
+                            "Authorization",
+                            "Bearer " + token)
+                    .join()
+                    .isRefusal(403, "is limited");
+        }
+    }
+
+    @Test
+    void aTokenExpiresAndSoDoThoseThatItMakes() {
+        String brief = await(served.api.createToken("brief", new TokenList.Grant(List.of(Right.READ), null, "1ms")))
+                .token();
+        while (status(brief, "GET /", "") == 200) {
+            Thread.onSpinWait();
+        }
+        assertThat(status(brief, "GET /", "")).isEqualTo(401);
+
+        String operator = await(served.api.createToken("day", new TokenList.Grant(List.of(Right.OPERATE), null, "1d")))
+                .token();
+        assertThat(status(operator, "PUT /_tokens/ever", "{\"rights\": [\"metrics\"]}"))
+                .isEqualTo(200);
+        assertThat(status(operator, "PUT /_tokens/week", "{\"rights\": [\"metrics\"], \"expires_in\": \"7d\"}"))
+                .isEqualTo(200);
+        List<TokenList.Token> made = await(served.api.tokens()).tokens().subList(1, 4);
+        assertThat(made)
+                .extracting(TokenList.Token::expiresAt)
+                .doesNotContainNull()
+                .containsOnly(made.getFirst().expiresAt());
+    }
+
+    @Test
+    void aTokenOfAnEarlierReleaseHasNoLimits() {
+        record Earlier(String name, List<Right> rights, String createdBy) {}
+
+        assertThat(Wire.decode(Wire.encode(new Earlier("shop", List.of(Right.READ), "ana")), TokenList.Token.class))
+                .isEqualTo(new TokenList.Token("shop", List.of(Right.READ), "ana", List.of(), null));
+    }
+
+    @Test
+    void limitsThatCannotHoldAreRefused() {
+        assertThat(List.of(
+                        "['read'], 'indexes': []",
+                        "['read'], 'indexes': ['*']",
+                        "['read'], 'indexes': ['_*']",
+                        "['read'], 'indexes': ['a*b']",
+                        "['read'], 'indexes': ['a,b']",
+                        "['operate'], 'indexes': ['a']",
+                        "['read'], 'expires_in': '999999999d'"))
+                .allMatch(grant -> served.send("PUT", "/_tokens/a", "{'rights': " + grant + "}")
+                                .status()
+                        == 400);
+    }
+
+    @Test
     void onlyAHashIsStored() {
         String token = create("shop", Right.WRITE, Right.READ);
         String secret = token.substring(token.lastIndexOf('.') + 1);
@@ -102,7 +210,8 @@ class TokensTest {
                 cluster -> cluster.state().values().get("token/shop").bytes());
         assertThat(new String(stored, ISO_8859_1)).doesNotContain(secret);
         assertThat(await(served.api.tokens()).tokens())
-                .containsExactly(new TokenList.Token("shop", List.of(Right.READ, Right.WRITE), "cluster"));
+                .containsExactly(
+                        new TokenList.Token("shop", List.of(Right.READ, Right.WRITE), "cluster", List.of(), null));
     }
 
     @Test

@@ -139,6 +139,7 @@ public final class IndexClient {
 
     private CompletableFuture<JsonReply> create(
             String index, Function<ClusterState, Declaration> declare, Map<String, Names.Target> targets) {
+        targets.keySet().forEach(caller::allowed);
         return access.read(state -> Names.isIndex(state, index) || Names.isAlias(state, index))
                 .thenCompose(taken -> taken ? Done.now() : documents.awaitIndexes())
                 .thenCompose(applied -> access.read(declare))

@@ -173,6 +173,7 @@ public final class ActionEndpoints {
 
     /** An update that returns its document is a read as well. */
     private static Action allowed(Action action, Principal caller) {
+        caller.allowed(action.name());
         if (action.source() != null && !caller.may(Right.READ)) {
             throw Failure.invalid(caller.lacks(Right.READ) + ", so it cannot ask for '_source'");
         }

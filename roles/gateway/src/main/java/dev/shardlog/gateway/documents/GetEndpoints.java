@@ -227,7 +227,7 @@ public final class GetEndpoints {
                         : StrictJson.MAPPER.createObjectNode().set("_id", element);
                 JsonBody.allowOnly(doc, "_index", "_id", "_source");
                 wanted.add(new Wanted(
-                        text(doc, "_index", call.optional("index")),
+                        call.caller().allowed(text(doc, "_index", call.optional("index"))),
                         text(doc, "_id", null),
                         doc.has("_source") ? SourceFilter.parse(doc.get("_source")) : source));
             }

@@ -171,7 +171,10 @@ public final class SearchEndpoints {
                 parameters.put(member.getKey(), text);
             }
         }
-        return new Item(indexes, new SearchParameters(parameters, call.caller().name()), body);
+        return new Item(
+                call.caller().allowed(indexes),
+                new SearchParameters(parameters, call.caller().name()),
+                body);
     }
 
     /** The searches of one {@code _msearch}, each of which succeeds or fails alone. */

@@ -13,6 +13,8 @@ public enum Permission {
     READ_OR_WRITE(Right.READ, Right.WRITE),
     /** Looking at the cluster, but at no document. */
     MONITOR(Right.READ, Right.OPERATE),
+    METRICS(Right.METRICS, Right.READ, Right.OPERATE),
+    /** Any but one that is only for metrics. */
     ANY_TOKEN(Right.READ, Right.WRITE, Right.OPERATE);
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.

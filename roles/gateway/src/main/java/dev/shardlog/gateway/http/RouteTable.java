@@ -140,6 +140,7 @@ public final class RouteTable {
     private CompletableFuture<Reply> call(
             Route route, RequestTarget target, HttpServer.Call request, Principal caller, Arrival arrival) {
         route.permission().check(caller);
+        IndexLimits.check(caller, route.permission(), route.path(), target);
         for (String parameter : target.query().keySet()) {
             if (!parameter.equals(PRETTY)
                     && !parameter.equals(FILTER_PATH)

@@ -6,6 +6,7 @@ import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.cli.common.TextTable;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.TokenList;
 import dev.shardlog.node.config.PrivateFiles;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal.Right;
@@ -13,7 +14,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,8 +40,18 @@ public final class TokenCommand {
                 required = true,
                 split = ",",
                 paramLabel = "RIGHT",
-                description = "Any of read, write and operate.")
+                description = "Any of read, write, operate and metrics.")
         private List<String> rights = List.of();
+
+        @Option(
+                names = "--indexes",
+                split = ",",
+                paramLabel = "NAME",
+                description = "The only indexes and aliases that it may use, such as shop-*.")
+        private @Nullable List<String> indexes;
+
+        @Option(names = "--expires-in", paramLabel = "TIME", description = "Such as 90d.")
+        private @Nullable String life;
 
         @Option(names = "--out", required = true, paramLabel = "FILE", description = "A new file for the token.")
         private Path file = Path.of("");
@@ -51,7 +64,9 @@ public final class TokenCommand {
                 throw Failure.invalid(file + " must be a new file in a folder that you can write to");
             }
             PrivateFiles.replace(
-                    file, cluster.ask(api -> api.createToken(name, granted)).token() + "\n");
+                    file,
+                    cluster.ask(api -> api.createToken(name, new TokenList.Grant(granted, indexes, life)))
+                                    .token() + "\n");
             out.println("The token '" + name + "' is in " + file + ".");
         }
     }
@@ -63,13 +78,18 @@ public final class TokenCommand {
 
         @Override
         protected void run(PrintWriter out) throws IOException {
-            TextTable table = new TextTable("NAME", "RIGHTS", "CREATED BY");
+            TextTable table = new TextTable("NAME", "RIGHTS", "CREATED BY", "INDEXES", "EXPIRES");
             cluster.ask(HttpApi::tokens)
                     .tokens()
                     .forEach(token -> table.add(
                             token.name(),
                             token.rights().stream().map(Right::label).collect(joining(",")),
-                            token.createdBy()));
+                            token.createdBy(),
+                            token.indexes().isEmpty() ? "*" : String.join(",", token.indexes()),
+                            token.expiresAt() == null
+                                    ? "never"
+                                    : Instant.ofEpochSecond(token.expiresAt() / 1_000_000)
+                                            .toString()));
 
             table.print(out);
         }
