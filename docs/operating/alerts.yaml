@@ -1,4 +1,5 @@
-# Sample Prometheus alert rules. Every writer and indexer reports the whole cluster, so no rule sums over them.
+# Sample Prometheus alert rules. Every writer and indexer reports the whole cluster, so rules sum only
+# over the series of requests, which are each node's own.
 groups:
   - name: shardlog
     rules:
@@ -32,6 +33,24 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The p99 wait on {{ $labels.backend }} is {{ $value }} s. Writes are refused at 1.8 s."}
+      - alert: ShardlogSearchesSlow
+        expr: >
+          histogram_quantile(0.99, sum by (le) (rate(shardlog_http_request_seconds_bucket{route=~".*/_(m?search|count)"}[5m]))) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The p99 of searches is {{ $value }} s. See the console, and 'slow' in the nodes' logs."}
+      - alert: ShardlogSearchesFail
+        expr: >
+          sum(rate(shardlog_http_request_seconds_count{route=~".*/_(m?search|count)", status=~"429|5.."}[2m]))
+          / sum(rate(shardlog_http_request_seconds_count{route=~".*/_(m?search|count)"}[2m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value | humanizePercentage }} of searches fail. See 'refused' in the nodes' logs."}
+      - alert: ShardlogSearchesStale
+        expr: max by (node) (shardlog_node_lag_millis) > 10e3
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} is over 10 s behind the log."}
       - alert: ShardlogShardsFellBack
         expr: max(shardlog_shards_fallen_back) > 0
         for: 2m

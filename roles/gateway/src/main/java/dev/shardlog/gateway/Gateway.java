@@ -37,6 +37,7 @@ import dev.shardlog.gateway.http.Gzip;
 import dev.shardlog.gateway.http.Permission;
 import dev.shardlog.gateway.http.ReadAdmission;
 import dev.shardlog.gateway.http.Replies;
+import dev.shardlog.gateway.http.RequestLog;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.jobs.Jobs;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
@@ -94,6 +95,7 @@ public final class Gateway implements HttpServer.Handler {
     private final TokenBook tokens;
     private final Offload offload;
     private final Metrics metrics;
+    private final RequestLog log;
     private final FullDisks fullDisks;
     private final Console console = new Console();
     private final Gzip gzip;
@@ -135,6 +137,7 @@ public final class Gateway implements HttpServer.Handler {
         this.metadata = metadata;
         this.tokens = new TokenBook(isClusterToken, metadata);
         this.offload = new Offload(loop);
+        this.log = new RequestLog(loop);
         this.gzip = new Gzip(offload, LIMITS);
         this.routes = new RouteTable(offload, gzip);
         this.arrivals = new Arrivals(loop, metadata);
@@ -261,7 +264,8 @@ public final class Gateway implements HttpServer.Handler {
             tokens.identify(Authorization.token(head.headers()));
             return null;
         } catch (Failure refused) {
-            return turnAway(refused);
+            return turnAway(
+                    new HttpServer.Call(head.method().name(), head.uri(), head.headers(), new byte[0]), refused);
         }
     }
 
@@ -272,8 +276,9 @@ public final class Gateway implements HttpServer.Handler {
                 && !head.headers().contains(HttpHeaderNames.AUTHORIZATION);
     }
 
-    private Reply turnAway(Failure refused) {
-        Reply reply = Replies.error(refused);
+    private Reply turnAway(HttpServer.Call request, Failure refused) {
+        Reply reply = RequestLog.withOpaqueId(Replies.error(refused), request.headers());
+        log.note(request, null, reply, 0);
         metrics.start("unauthorized").accept(reply.status());
         return Replies.withHeader(reply, "WWW-Authenticate", "Basic realm=\"shardlog\", Bearer");
     }
@@ -285,11 +290,12 @@ public final class Gateway implements HttpServer.Handler {
             // Asked again, since the token may have been revoked while the body arrived.
             caller = tokens.identify(Authorization.token(request.headers()));
         } catch (Failure refused) {
-            return completedFuture(turnAway(refused));
+            return completedFuture(turnAway(request, refused));
         }
         Arrival arrival = arrivals.of(request.hungUp());
         RouteTable.Match match = routes.match(request, caller, arrival);
         IntConsumer finished = metrics.start(match.route());
+        long startedNs = loop.nowNs();
         long arrivedAt = metadata.state().version();
         return (match.permission() == WRITE ? arrival.admitWrite(loop, metadata) : Done.now())
                 .thenCompose(admitted -> match.answer().get())
@@ -297,6 +303,10 @@ public final class Gateway implements HttpServer.Handler {
                         ? archive.beforeAnswer(arrivedAt).thenApply(archived -> reply)
                         : completedFuture(reply))
                 .exceptionally(error -> Replies.error(explained(match.permission(), Failure.of(error))))
+                .thenApply(reply -> {
+                    log.note(request, caller, reply, loop.nowNs() - startedNs);
+                    return RequestLog.withOpaqueId(reply, request.headers());
+                })
                 .thenCompose(reply -> match.pretty()
                         ? offload.run(reply.body().length, () -> Replies.indented(reply))
                         : completedFuture(reply))

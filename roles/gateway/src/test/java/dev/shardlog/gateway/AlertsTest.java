@@ -34,6 +34,8 @@ class AlertsTest {
                                 1L,
                                 "failed_writes",
                                 0L,
+                                "lag_millis",
+                                0L,
                                 "recoverable_age_millis",
                                 0L,
                                 "log_archive_lag_millis",
@@ -42,6 +44,7 @@ class AlertsTest {
                                 0L,
                                 "compaction_backlog_bytes",
                                 0L))));
+        served.get("/products/_search");
         List<String> scraped = served.get("/metrics").text().lines().toList();
         String rules = Files.readString(MANUAL.resolve("alerts.yaml"));
 

@@ -108,4 +108,23 @@ class RoutingTest {
         served.send("POST", "/things/_mget", "{'ids': []}").isRefusal(400, "1 to 10000");
         served.get("/_log/shards/9/_digest").isRefusal(404, "no shard 9");
     }
+
+    @Test
+    void theCallersIdComesBackAlsoWithARefusal() {
+        for (String token : List.of(Served.TOKEN, "wrong")) {
+            assertThat(served.start(
+                                    "GET",
+                                    "/",
+                                    new byte[0],
+                                    "Authorization",
+                                    "Bearer " + token,
+                                    "X-Opaque-Id",
+                                    "page-7")
+                            .join()
+                            .response()
+                            .headers()
+                            .firstValue("X-Opaque-Id"))
+                    .contains("page-7");
+        }
+    }
 }
