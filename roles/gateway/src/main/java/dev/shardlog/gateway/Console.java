@@ -31,7 +31,7 @@ final class Console {
         files.put(PATH + "/", page);
         files.put(PATH + "/console.css", load("console.css", "text/css"));
         files.put(PATH + "/icon.svg", load("icon.svg", "image/svg+xml"));
-        for (String script : List.of("api", "charts", "dom", "main", "shards", "switching", "tables")) {
+        for (String script : List.of("api", "charts", "dom", "main", "search", "shards", "switching", "tables")) {
             files.put(PATH + "/" + script + ".js", load(script + ".js", "text/javascript"));
         }
     }

@@ -53,6 +53,7 @@ import dev.shardlog.gateway.operate.HealthEndpoint;
 import dev.shardlog.gateway.operate.Metrics;
 import dev.shardlog.gateway.operate.NodeEndpoints;
 import dev.shardlog.gateway.operate.PlanEndpoints;
+import dev.shardlog.gateway.operate.SearchMeter;
 import dev.shardlog.gateway.operate.SettingsEndpoints;
 import dev.shardlog.gateway.operate.SwitchEndpoint;
 import dev.shardlog.gateway.operate.TargetCheck;
@@ -75,6 +76,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -96,6 +98,7 @@ public final class Gateway implements HttpServer.Handler {
     private final Offload offload;
     private final Metrics metrics;
     private final RequestLog log;
+    private final SearchMeter meter;
     private final FullDisks fullDisks;
     private final Console console = new Console();
     private final Gzip gzip;
@@ -116,13 +119,16 @@ public final class Gateway implements HttpServer.Handler {
             HeapPool heap) {
         NodeDetours nodes = new NodeDetours(loop, network, metadata);
         ClusterCalls cluster = new NetworkCalls(loop, nodes, metadata, backends);
+        SearchMeter meter = new SearchMeter(loop, metadata);
         return new Gateway(
                 loop,
                 node,
                 isClusterToken,
                 metadata,
                 cluster,
-                new SearchClient(loop, nodes, metadata, cluster::tails, SearchMemory.ofThisHeap(heap), node));
+                meter,
+                new SearchClient(
+                        loop, meter.timing(nodes), metadata, cluster::tails, SearchMemory.ofThisHeap(heap), node));
     }
 
     Gateway(
@@ -131,8 +137,10 @@ public final class Gateway implements HttpServer.Handler {
             Predicate<String> isClusterToken,
             Metadata metadata,
             ClusterCalls cluster,
+            SearchMeter meter,
             SearchClient search) {
         this.loop = loop;
+        this.meter = meter;
         this.node = node;
         this.metadata = metadata;
         this.tokens = new TokenBook(isClusterToken, metadata);
@@ -246,6 +254,11 @@ public final class Gateway implements HttpServer.Handler {
         new SearchEndpoints(loop, search, offload).addTo(routes, admission);
     }
 
+    /** For the node's heartbeats. Any thread may call. */
+    public Map<String, Long> figures() {
+        return meter.figures();
+    }
+
     /** Each method and path, such as {@code PUT /{index}}. */
     public List<String> routes() {
         return routes.all();
@@ -304,7 +317,9 @@ public final class Gateway implements HttpServer.Handler {
                         : completedFuture(reply))
                 .exceptionally(error -> Replies.error(explained(match.permission(), Failure.of(error))))
                 .thenApply(reply -> {
-                    log.note(request, caller, reply, loop.nowNs() - startedNs);
+                    long tookNs = loop.nowNs() - startedNs;
+                    log.note(request, caller, reply, tookNs);
+                    meter.note(match.route(), reply.status(), tookNs);
                     return RequestLog.withOpaqueId(reply, request.headers());
                 })
                 .thenCompose(reply -> match.pretty()

@@ -136,6 +136,7 @@ class ConsoleTest {
             awaitText("outcome", "4 shards would move to objects, in 2 waves");
             find("#start:enabled").click();
             awaitText("legend", "3 in later waves");
+            awaitText("plans", "Shards 0-3 from brokers");
 
             served.change(cluster -> {
                 cluster.apply(new OrderCommand.Clear(1, List.of(0)));
@@ -157,6 +158,61 @@ class ConsoleTest {
             assertThat(served.api.shards().join().shards())
                     .allMatch(shard -> shard.desired().equals("brokers"));
             assertNothingWentWrong();
+        }
+
+        @Test
+        void aSlowIndexerStandsOut() {
+            served.change(cluster -> {
+                cluster.conditions.put(
+                        "writer-1",
+                        new Condition(
+                                "",
+                                Map.of(
+                                        "searches_per_s",
+                                        40L,
+                                        "failed_searches_per_s",
+                                        2L,
+                                        "search_p99_micros",
+                                        900_000L,
+                                        "indexer_p99_micros:indexer-1",
+                                        8000L,
+                                        "indexer_p99_micros:indexer-2",
+                                        700_000L)));
+                for (String indexer : List.of("indexer-1", "indexer-2")) {
+                    cluster.conditions.put(
+                            indexer,
+                            new Condition(
+                                    "",
+                                    Map.of("lag_millis", 30L),
+                                    List.of(),
+                                    List.of(),
+                                    List.of(new Condition.Copy(0, true, true, 1, 1, 1, 0))));
+                }
+            });
+            signIn();
+
+            awaitText("search-now", "40 a second · p99 900 ms · 2 a second fail");
+            assertThat(browser.findElements(By.cssSelector("#copies tr")))
+                    .map(WebElement::getText)
+                    .containsExactly("0 indexer-2 slow 30 ms 700 ms", "0 indexer-1 serving 30 ms 8.0 ms");
+            assertNothingWentWrong();
+        }
+
+        @Test
+        void onAPhoneTheReasonForRedStaysInView() {
+            browser.executeCdpCommand(
+                    "Emulation.setDeviceMetricsOverride",
+                    Map.of("width", 375, "height", 667, "deviceScaleFactor", 1, "mobile", true));
+            signIn();
+            served.change(cluster ->
+                    cluster.conditions.put("writer-1", new Condition("", Map.of(), List.of(), List.of(0, 1, 2, 3))));
+            awaitText("reason", "no writes are taken");
+
+            assertThat(browser.executeScript("""
+ scrollTo(0, 1000);
+ const box = document.getElementById("reason").getBoundingClientRect();
+ return [box.top >= 0, box.width > 300, document.documentElement.scrollWidth <= 375];
+ """)).isEqualTo(List.of(true, true, true));
         }
 
         private void checkAnOrder() {

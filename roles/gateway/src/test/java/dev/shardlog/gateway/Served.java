@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.gateway.operate.SearchMeter;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.query.SearchClient;
@@ -63,7 +64,8 @@ final class Served implements AutoCloseable {
                 cluster.create(indexers);
             }
             SearchClient search = new SearchClient(loop, cluster, cluster, cluster::tails, memory, "writer-1");
-            return new Gateway(loop, "writer-1", TOKEN::equals, cluster, cluster, search);
+            return new Gateway(
+                    loop, "writer-1", TOKEN::equals, cluster, cluster, new SearchMeter(loop, cluster), search);
         });
         url = URI.create(
                 "http://127.0.0.1:" + new HttpServer(loop, new Address("127.0.0.1", 0), limits, gateway).port());

@@ -5,6 +5,7 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.WaitHistogram;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
@@ -85,7 +86,7 @@ final class Reply implements Waiter {
 
     void send(long nowNs) {
         Append.Answers answers = new Append.Answers(Arrays.copyOf(unsent, unsentCount * Append.Answers.FIELDS));
-        int bucket = Meter.bucketOf((nowNs - arrivedNs) / 1000);
+        int bucket = WaitHistogram.bucketOf((nowNs - arrivedNs) / 1000);
         for (int answer = 0; answer < unsentCount; answer++) {
             int place = answers.entry(answer);
             if (meters[place] != null) {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ public final class Node implements AutoCloseable {
     private final List<EventLoop> loops = new ArrayList<>();
     private final Probes probes;
     private final Shutdown shutdown = new Shutdown();
+    private volatile Supplier<Map<String, Long>> figures = Map::of;
     private @Nullable Host main;
 
     private Node(NodeConfig config, Path file, Consumer<Throwable> onFatal) throws IOException {
@@ -94,6 +96,15 @@ public final class Node implements AutoCloseable {
     /** Sets how the role hands over its work when the node is told to stop. It runs on the host's loop. */
     public void handOverBy(Host host, Supplier<CompletableFuture<Boolean>> work) {
         shutdown.handOverBy(host.loop(), work);
+    }
+
+    /** Adds these to what the role says in its heartbeats. They are asked for on the main loop. */
+    public void reportFigures(Supplier<Map<String, Long>> more) {
+        figures = more;
+    }
+
+    Map<String, Long> figures() {
+        return figures.get();
     }
 
     /** Returns when the process may end. */

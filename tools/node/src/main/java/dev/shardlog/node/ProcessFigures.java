@@ -3,7 +3,6 @@ package dev.shardlog.node;
 import com.sun.management.OperatingSystemMXBean;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.host.Credentials;
-import dev.shardlog.node.disk.DiskMonitor;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
@@ -24,8 +23,7 @@ final class ProcessFigures {
     private final Presence presence;
     private final Metadata metadata;
     private final Credentials credentials;
-    private final DiskMonitor disk;
-    private final Keyring keyring;
+    private final Node node;
     private Condition condition = Condition.STARTING;
     private long cpuMicros;
     private long crossedBytes;
@@ -34,8 +32,7 @@ final class ProcessFigures {
 
     private ProcessFigures(Loop loop, Metadata metadata, Presence presence, Node node) {
         this.metadata = metadata;
-        this.disk = node.diskMonitor();
-        this.keyring = node.keyring();
+        this.node = node;
         this.credentials = node.credentials();
         this.presence = presence;
         loop.every(PERIOD, () -> {
@@ -54,13 +51,13 @@ final class ProcessFigures {
 
     private void report(Condition now) {
         condition = now;
-        Map<String, Long> figures = new TreeMap<>();
+        Map<String, Long> figures = new TreeMap<>(node.figures());
         figures.put(Condition.CPU_MICROS, cpuMicros);
         figures.put(Condition.CROSS_ZONE_BYTES, crossedBytes);
         figures.put(Condition.CROSS_ZONE_PLAIN_BYTES, plainBytes);
         figures.put(Condition.CROSS_ZONE_QUERY_BYTES, queryBytes);
-        List<String> problems = new ArrayList<>(disk.problems());
-        problems.addAll(keyring.problems());
+        List<String> problems = new ArrayList<>(node.diskMonitor().problems());
+        problems.addAll(node.keyring().problems());
         credentials.tls().expiry().ifPresent(end -> {
             figures.put("certificate_expires_s", end.getEpochSecond());
             if (end.isBefore(Instant.EPOCH.plus(metadata.nowMicros(), ChronoUnit.MICROS))) {

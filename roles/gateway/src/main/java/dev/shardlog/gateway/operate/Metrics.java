@@ -126,7 +126,14 @@ public final class Metrics {
                 String[] parts = name.split(":", 2);
                 String[] labels = parts.length == 1
                         ? tags
-                        : new String[] {"node", node.name(), "role", node.role(), "backend", parts[1]};
+                        : new String[] {
+                            "node",
+                            node.name(),
+                            "role",
+                            node.role(),
+                            parts[0].equals(SearchMeter.INDEXER_P99) ? "indexer" : "backend",
+                            parts[1]
+                        };
                 gauges.set("node." + parts[0], "From its last heartbeat", value, labels);
             });
         }

@@ -3,6 +3,7 @@
 import { call, hasToken, keepToken, signOut, whySignedOut } from "./api.js";
 import { drawCharts } from "./charts.js";
 import { byId, count, html, show } from "./dom.js";
+import { drawSearch } from "./search.js";
 import { drawChain, drawGrid, onChoice } from "./shards.js";
 import { drawPlans, onAction } from "./switching.js";
 import { drawHistory, drawTables } from "./tables.js";
@@ -55,6 +56,7 @@ function draw(status) {
   drawGrid(status);
   drawPlans(status);
   drawCharts(status, history);
+  drawSearch(status);
   drawTables(status);
 }
 

@@ -159,6 +159,13 @@ function planCard(status, plan) {
     ),
     html("div", { class: "bar" }, filled),
     html("p", { class: "quiet" }, describe(plan)),
+    html(
+      "p",
+      { class: "quiet" },
+      Object.entries(plan.from)
+        .map(([origin, list]) => `Shards ${list} from ${origin}`)
+        .join(" · "),
+    ),
     html("div", { class: "buttons" }, ...buttons),
     ...(plan.reason === ""
       ? []

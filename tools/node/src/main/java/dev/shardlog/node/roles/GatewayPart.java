@@ -21,6 +21,7 @@ final class GatewayPart {
                 node.config().name(),
                 node.credentials()::isClusterToken,
                 heap));
+        node.reportFigures(gateway::figures);
         warmUp.loadCode();
         node.serveHttp(host, Gateway.LIMITS.countedIn(heap), gateway);
     }
