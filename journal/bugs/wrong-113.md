@@ -13,3 +13,6 @@ The first answer was a sentence in the manual, which left the number wrong. An u
 The indexers' age also counts only while every partition has a replica that answers, and not while one has just woken.
 
 **Tests.** `RecoverablePointTest.theAgeIsUnknownAfterADrainToBrokersOrARestart` and `writesThatCameWhileTheIndexersSleptHaveTheirTrueAge`.
+
+**A third form.** Metadata members that woke from 12 s served the reports from before. For 3 s after a pause they now mark every age as a lower bound (`membersThatHaveSleptGiveNoAgeFromBefore`).
+Once, for 0.1 s after a service that could not archive had died, the age was 19 s for 65. That was not traced.

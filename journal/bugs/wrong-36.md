@@ -14,3 +14,6 @@ Rounded codes are told in any spelling. One object with no id is refused if it i
 | A note whenever cells share any shape with a digit | Every column of part numbers would get one, and nobody would read notes. `A-100` and `Desk 120` get none. `R100` does, since it is also a price in rand |
 
 **Test.** `MisreadingTest.amountsAndTimesThatStayTextGetANote` and the five after it; `LoaderTest.silentIndexersAreWaitedForOnceAndDoNotStopTheLoad`.
+
+A later tester found three more, which those tests now have: `4.006381334e+12`, a zone's name within a time, and an object of products by id beside a count.
+Nine or ten decimals count as rounded only with a `+`, since Java writes exact numbers that way without one.

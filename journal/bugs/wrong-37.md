@@ -15,3 +15,6 @@ rules, so it cannot change. The names of zones depend on each JVM's tables, so r
 
 **Tests.** `RequestsTest.aNumberStandsForTheTextThatOpenSearchMakesOfIt` and `EffectsTest.signedYearsAndZonesWithSecondsAreDatesOnlyInWhatThisReleaseLogs` were seen to fail without the fix.
 `spellings.txt` and `aPatternThatMatchesNoIndexReportsNoShards` compare with OpenSearch.
+
+A later tester found that `_update` keeps `42.50` where OpenSearch respells it, which is now listed too. And `date_histogram` put the year 99,999,999 in 73,071,226, its bound against overflow.
+That bound is now 11,000 years short of the last date there is (`DateRoundingTest`).

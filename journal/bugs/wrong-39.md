@@ -9,3 +9,5 @@
 | An order that moved nothing took away the last one's rollback, and its own said "16 of 16 shards are back" | Every order took its shards, and dropped finished plans | Such an order takes no shard, keeps the other plans, and says so | `PlansTest.ordersThatMoveNothingLeaveTheLastOnesRollbackAndDoNotPileUp` |
 
 A first version let a bare `rollback` skip the empty order. A script that switches and rolls back would then have undone someone else's order, so the earlier one needs `--order`.
+
+A later tester sent such an order twice. The second counted as the repeat of a finished order, and took the shards. A plan with no shards no longer counts so (`PlansTest.soDoesARepeatOfSuchAnOrder`).

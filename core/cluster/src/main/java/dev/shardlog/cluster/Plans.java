@@ -32,7 +32,9 @@ final class Plans {
         // The guard of such a repeat could only undo what has finished. With shards left to move, it is a new order.
         boolean repeatsFinished = !draft.replaysOldLog()
                 && waves.isEmpty()
-                && keeping(before, to, numbers).anyMatch(plan -> plan.phase() == Plan.Phase.DONE);
+                && keeping(before, to, numbers)
+                        .anyMatch(plan -> plan.phase() == Plan.Phase.DONE
+                                && !plan.shards(before).isEmpty());
         if (!draft.replaysOldLog() && !repeatsFinished && changesNothing(before, to, numbers)) {
             beginEmpty(draft, to, numbers, pacing);
             return;

@@ -72,6 +72,17 @@ class PlansTest {
     }
 
     @Test
+    void soDoesARepeatOfSuchAnOrder() {
+        order("b", Pacing.AT_ONCE, 0, 1, 2);
+        steer(1, Turn.ADVANCE);
+        order("b", Pacing.AT_ONCE, 0, 1);
+        order("b", Pacing.AT_ONCE, 0, 1);
+
+        steer(1, Turn.ROLL_BACK);
+        assertThat(targets()).isEqualTo("aaaa");
+    }
+
+    @Test
     void aLaterOrderTakesItsShardsAndLeavesThePlanTheRest() {
         order("b", ONE_BY_ONE, 0, 1, 2, 3);
         order("c", Pacing.AT_ONCE, 0, 2);

@@ -3,6 +3,7 @@ package dev.shardlog.runtime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -137,5 +138,14 @@ public record Condition(
 
     public boolean ready() {
         return waitingFor.isEmpty();
+    }
+
+    /** For a report that is passed on late, whose ages are then too low. */
+    public Condition withUnsureAges() {
+        return with(
+                Stream.of(RECOVERABLE_AGE_MILLIS, LOG_ARCHIVE_LAG_MILLIS)
+                        .filter(figures::containsKey)
+                        .collect(Collectors.toMap(age -> age + UNSURE, age -> 1L)),
+                List.of());
     }
 }

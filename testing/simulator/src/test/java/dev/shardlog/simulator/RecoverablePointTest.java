@@ -2,9 +2,12 @@ package dev.shardlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +60,30 @@ class RecoverablePointTest {
                 .isTrue();
         noSnapshots.lift();
         assertThat(ageAfter(Duration.ofMinutes(2))).isLessThan(2000);
+    }
+
+    @Test
+    void membersThatHaveSleptGiveNoAgeFromBefore() {
+        scene.cluster.bucket().refuse(call -> !call.key().startsWith(Archive.PREFIX));
+        scene.feedFor("shop", 2);
+        scene.world.runFor(Duration.ofSeconds(5));
+        scene.cluster
+                .names(Role.METADATA)
+                .forEach(name -> scene.cluster.node(name).pause());
+        CompletableFuture<Http.Answer> health = new CompletableFuture<>();
+        var lost = scene.world.wires().drop(message -> message.request() instanceof NodeHeartbeat);
+        scene.world.runFor(Duration.ofSeconds(12));
+        scene.cluster
+                .names(Role.METADATA)
+                .forEach(name -> scene.cluster.node(name).resume());
+        scene.http.sendTo("writer-1", "GET /_cluster/health", "", null, health::complete);
+
+        JsonNode age = scene.world.await(health).json().get("recoverable_age_millis");
+        assertThat(age.isNull() || age.longValue() >= 16_000)
+                .as("the age %s", age)
+                .isTrue();
+        lost.lift();
+        assertThat(ageAfter(Duration.ofSeconds(8))).isGreaterThan(24_000);
     }
 
     @Test

@@ -92,14 +92,7 @@ public final class Membership implements Presence {
 
     /** After a pause, a heartbeat may leave before the next report, and its ages are then too low. */
     private Condition latestCondition() {
-        boolean old = loop.hasElapsed(reportedNs, OLD_REPORT);
-        Condition latest = condition;
-        for (String age : List.of(Condition.RECOVERABLE_AGE_MILLIS, Condition.LOG_ARCHIVE_LAG_MILLIS)) {
-            if (old && latest.figures().containsKey(age)) {
-                latest = latest.with(Map.of(age + Condition.UNSURE, 1L), List.of());
-            }
-        }
-        return latest;
+        return loop.hasElapsed(reportedNs, OLD_REPORT) ? condition.withUnsureAges() : condition;
     }
 
     private Member newRunOf(Member node) {

@@ -24,10 +24,10 @@ import tools.jackson.databind.JsonNode;
  * @param intervalMillis their usual length
  */
 public record DateRounding(@Nullable CalendarUnit unit, long intervalMillis, long offsetMillis, String zone) {
-    /** Dates beyond this, some 70 million years, count as this, so that no sum overflows. */
-    private static final long FARTHEST_MILLIS = Long.MAX_VALUE / 4;
-
     private static final long LONGEST_MILLIS = Duration.ofDays(1_000_000).toMillis();
+
+    /** Dates beyond this, some 292 million years, count as this, so that no sum overflows. */
+    private static final long FARTHEST_MILLIS = Long.MAX_VALUE - 4 * LONGEST_MILLIS;
 
     static DateRounding parse(JsonNode body, String zone) {
         List<String> given = Stream.of("calendar_interval", "fixed_interval", "interval")
@@ -89,7 +89,7 @@ public record DateRounding(@Nullable CalendarUnit unit, long intervalMillis, lon
     LongStream between(long first, long last) {
         LongUnaryOperator starts = starts();
         long step = Math.max(1, intervalMillis / 2);
-        if (last > first && (last - first) / intervalMillis > Aggregation.MAX_BUCKETS) {
+        if (last > first && Long.divideUnsigned(last - first, intervalMillis) > Aggregation.MAX_BUCKETS) {
             throw Aggregation.tooManyBuckets();
         }
         return LongStream.iterate(first, at -> first <= last && at < last + step, at -> at + step)

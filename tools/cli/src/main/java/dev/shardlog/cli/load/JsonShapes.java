@@ -106,13 +106,15 @@ final class JsonShapes {
 
     private static boolean skipFindingListOfRows(JsonParser parser) {
         boolean found = false;
+        int keyedRows = 0;
         for (int depth = parser.currentToken().isStructStart() ? 1 : 0; depth > 0; ) {
             JsonToken previous = parser.currentToken();
             JsonToken token = parser.nextToken();
             found |= previous == JsonToken.START_ARRAY && token.isStructStart();
+            keyedRows += depth == 1 && token == JsonToken.START_OBJECT ? 1 : 0;
             depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
         }
-        return found;
+        return found || keyedRows > 1;
     }
 
     /** Reads the value that starts at the parser's token, and leaves the parser on its last token. */

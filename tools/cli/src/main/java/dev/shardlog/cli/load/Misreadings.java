@@ -23,7 +23,7 @@ final class Misreadings {
 
     /** Spreadsheets, awk and R write a whole number of 12 digits or more like this, with only its first digits. */
     private static final Pattern ROUNDED_CODE =
-            Pattern.compile("\\h*[1-9]([.,][0-9]{1,8}[eE]\\+?|[eE]\\+)0?(1[1-9]|2[0-9])\\h*");
+            Pattern.compile("\\h*[1-9]([.,][0-9]{1,8}[eE]\\+?|([.,][0-9]{9,10})?[eE]\\+)0?(1[1-9]|2[0-9])\\h*");
 
     private static final int EXAMPLE_CHARS = 40;
     private static final String AS_MILLISECONDS = "would be taken for milliseconds; write it like 2026-01-31";

@@ -29,6 +29,9 @@ final class NumericShapes {
     private static final Pattern SHAPE = Pattern.compile("(\\P{Nd}{0,16}+)(\\p{Nd}(?:\\P{L}*\\p{Nd})?)(\\P{Nd}{0,36})");
     private static final Pattern FRACTION_OR_TIME = Pattern.compile("[.,:]\\p{Nd}{2}");
 
+    /** As in 10:00 CET. */
+    private static final Pattern ZONE = Pattern.compile("(?<=:[0-9]{2}) [A-Z]{2,5}\\b");
+
     /** As in A-100. */
     private static final Pattern CODE_PREFIX = Pattern.compile(".*\\p{L}[-_]");
 
@@ -93,7 +96,7 @@ final class NumericShapes {
     }
 
     private static String withoutTimeWords(String text) {
-        return WORD.matcher(text)
+        return WORD.matcher(ZONE.matcher(text).replaceAll(""))
                 .replaceAll(word -> TIME_WORDS.contains(word.group().toLowerCase(Locale.ROOT)) ? " " : word.group());
     }
 

@@ -93,6 +93,7 @@ class MisreadingTest implements RowSink {
             January 31, 2026                | November 2nd, 2025
             31. März 2026                   | 2. Oktober 2025
             Sat, 31 Jan 2026 10:00:00 +0100 | Sun, 02 Nov 2025 23:15:00 GMT
+            Sat Jan 31 10:00:00 CET 2026    | Sun Jul 06 23:15:00 CEST 2025
             2026年1月31日                    | 2025年11月2日
             2026-01-31                      | 0000-00-00
             2026-01-31                      | 46053
@@ -125,7 +126,7 @@ class MisreadingTest implements RowSink {
     }
 
     @ParameterizedTest
-    @CsvSource({"4.00638e+12", "4.006381e+12", "4.00638E+012", "4.00638e12", "4e+12"})
+    @CsvSource({"4.00638e+12", "4.006381e+12", "4.00638E+012", "4.00638e12", "4e+12", "4.006381334e+12"})
     void aRoundedCodeIsNoticedInAnySpelling(String code) throws IOException {
         read("f.csv", "id,v\nA,%s\nB,4006381333931".formatted(code));
         assertThat(rows.getFirst()).contains("line 2", "rounded away");
@@ -138,6 +139,7 @@ class MisreadingTest implements RowSink {
             {'columns':['sku','price'],'index':[0,1],'data':[['A',1],['B',2]]}
             {'range':'A1:B3','majorDimension':'ROWS','values':[['sku','price'],['A',1]]}
             {'sku':['A','B'],'price':[1,2]}
+            {'count':2,'products':{'A':{'price':1},'B':{'price':2}}}
             {'count':2,'sku':['A','B'],'price':[1,2]}
             """)
     void aTableInOneObjectIsRefused(String table) {
