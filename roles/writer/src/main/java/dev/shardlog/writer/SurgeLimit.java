@@ -19,7 +19,7 @@ final class SurgeLimit {
 
     private static final int LEARNING_SECONDS = 5;
     private static final double RECENT_S = 1;
-    private static final double USUAL_FADES_S = 10;
+    private static final double USUAL_FADES_S = 3;
     private static final double LONGEST_SILENCE_S = 30;
 
     /** After a load has stood still for this long, its senders have a backlog, which is no surge. */

@@ -133,7 +133,7 @@ class SurgeQueueTest {
         send(3 * SPEED, 30);
         send(5, 3);
         assertThat(queue.limit.isLimiting()).isFalse();
-        send(5, 60);
+        send(5, 15);
         send(3 * SPEED, 10);
         assertThat(first.worstDelayMs).isLessThan(100);
     }
