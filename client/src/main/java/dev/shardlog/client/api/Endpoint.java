@@ -20,10 +20,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * One node's base URL, and whether it answers.
@@ -37,8 +39,34 @@ final class Endpoint {
     private static final long PROBE_GAP_NS = Duration.ofMillis(250).toNanos();
     private static final Duration WATCH_PERIOD = Duration.ofMillis(250);
 
-    private static final Duration READ_WATCH_PERIOD = Duration.ofMillis(30);
+    private static final Duration READ_WATCH_PERIOD = Duration.ofMillis(10);
+    private static final long SLOW_READ_NS = Duration.ofMillis(25).toNanos();
     private static final long LEAST_LATE_PROBE_NS = Duration.ofMillis(55).toNanos();
+
+    private record Read(long sinceNs, CompletableFuture<?> answer, BooleanSupplier tooSlow, Runnable stalled) {}
+
+    private record Sent(CompletableFuture<?> answer, long deadlineNs, boolean lastResort) {}
+
+    /** One timer for all of a node's requests. A timer for each would wake two threads, and cost more than the request. */
+    private static final class Watch {
+        private final AtomicBoolean started = new AtomicBoolean();
+        private final Executor later;
+        private final Runnable check;
+
+        Watch(Duration delay, Runnable check) {
+            this.later = CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS);
+            this.check = check;
+        }
+
+        void start() {
+            if (started.compareAndSet(false, true)) {
+                later.execute(() -> {
+                    started.set(false);
+                    check.run();
+                });
+            }
+        }
+    }
 
     final ReadShare reads = new ReadShare(System.nanoTime());
 
@@ -50,9 +78,11 @@ final class Endpoint {
     private final String authorization;
     private final Turns turns = new Turns();
     private final Set<CompletableFuture<?>> unsent = ConcurrentHashMap.newKeySet();
-    private final Set<CompletableFuture<?>> unanswered = ConcurrentHashMap.newKeySet();
+    private final Set<Sent> unanswered = ConcurrentHashMap.newKeySet();
+    private final Set<Read> watchedReads = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean probing = new AtomicBoolean();
-    private final AtomicBoolean watching = new AtomicBoolean();
+    private final Watch watch = new Watch(WATCH_PERIOD, this::checkRequests);
+    private final Watch readWatch = new Watch(READ_WATCH_PERIOD, this::checkReads);
     private volatile long heardNs = System.nanoTime();
     /** When it last answered anything, a probe included. */
     private volatile long aliveNs = heardNs;
@@ -86,20 +116,27 @@ final class Endpoint {
 
     /** Runs {@code stalled} if, while this answer is awaited, the node stops answering anything or it is {@code tooSlow}. */
     void watchRead(CompletableFuture<?> answer, BooleanSupplier tooSlow, Runnable stalled) {
-        CompletableFuture.delayedExecutor(READ_WATCH_PERIOD.toNanos(), TimeUnit.NANOSECONDS)
-                .execute(() -> {
-                    if (answer.isDone()) {
-                        return;
-                    }
-                    if (isStalled() || tooSlow.getAsBoolean()) {
-                        stalled.run();
-                        return;
-                    }
-                    if (System.nanoTime() - heardNs > READ_WATCH_PERIOD.toNanos()) {
-                        probe(lateProbeNs);
-                    }
-                    watchRead(answer, tooSlow, stalled);
-                });
+        watchedReads.add(new Read(System.nanoTime(), answer, tooSlow, stalled));
+        readWatch.start();
+    }
+
+    private void checkReads() {
+        long nowNs = System.nanoTime();
+        for (Read read : watchedReads) {
+            if (read.answer().isDone()) {
+                watchedReads.remove(read);
+            } else if (nowNs - read.sinceNs() > SLOW_READ_NS) {
+                if (isStalled() || read.tooSlow().getAsBoolean()) {
+                    watchedReads.remove(read);
+                    read.stalled().run();
+                } else if (nowNs - heardNs > SLOW_READ_NS) {
+                    probe(lateProbeNs);
+                }
+            }
+        }
+        if (!watchedReads.isEmpty()) {
+            readWatch.start();
+        }
     }
 
     private boolean isStalled() {
@@ -134,7 +171,7 @@ final class Endpoint {
             if (!lastResort) {
                 unsent.add(turn);
             }
-            watch();
+            watch.start();
         }
         return turn.handle((given, late) -> {
                     unsent.remove(turn);
@@ -147,20 +184,19 @@ final class Endpoint {
                 .whenComplete((response, error) -> turns.end(turn));
     }
 
-    @SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
     private CompletableFuture<Response> exchange(Request request, Duration timeout, boolean lastResort) {
         CompletableFuture<Response> exchange = http.send(address, request);
-        CompletableFuture<Response> answer = exchange.copy().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        if (!lastResort) {
-            unanswered.add(answer);
-            watch();
-        }
+        CompletableFuture<Response> answer = exchange.copy();
+        Sent sent = new Sent(answer, System.nanoTime() + timeout.toNanos(), lastResort);
+        unanswered.add(sent);
+        watch.start();
         return answer.handle((response, error) -> {
-            unanswered.remove(answer);
+            unanswered.remove(sent);
             if (error == null) {
                 heardNs = System.nanoTime();
                 aliveNs = heardNs;
                 suspects = false;
+                turns.answered();
                 reads.hear(response.headers().get(HttpApi.AVOID_HEADER, ""));
                 return response;
             }
@@ -180,21 +216,21 @@ final class Endpoint {
                 });
     }
 
-    /** One timer per node, not per request, runs while anything is unanswered. */
-    private void watch() {
-        if (watching.compareAndSet(false, true)) {
-            CompletableFuture.delayedExecutor(WATCH_PERIOD.toNanos(), TimeUnit.NANOSECONDS)
-                    .execute(() -> {
-                        watching.set(false);
-                        turns.excuse(aliveNs - WATCH_PERIOD.toNanos());
-                        if (!unanswered.isEmpty() || turns.isWaitedFor()) {
-                            if (System.nanoTime() - heardNs > WATCH_PERIOD.toNanos()) {
-                                probe(PROBE_GAP_NS);
-                            }
-                            watch();
-                        }
-                    });
+    private void checkRequests() {
+        long nowNs = System.nanoTime();
+        timeOut(sent -> nowNs - sent.deadlineNs() > 0);
+        turns.excuse(aliveNs - WATCH_PERIOD.toNanos());
+        boolean mayMoveOn = turns.isWaitedFor() || unanswered.stream().anyMatch(sent -> !sent.lastResort());
+        if (mayMoveOn && nowNs - heardNs > WATCH_PERIOD.toNanos()) {
+            probe(PROBE_GAP_NS);
         }
+        if (mayMoveOn || !unanswered.isEmpty()) {
+            watch.start();
+        }
+    }
+
+    private void timeOut(Predicate<Sent> which) {
+        unanswered.stream().filter(which).forEach(sent -> sent.answer().completeExceptionally(new TimeoutException()));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback takes every outcome.
@@ -216,7 +252,7 @@ final class Endpoint {
             if (suspects) {
                 // These go first, or they would get the turns that the others give up.
                 unsent.forEach(turn -> turn.completeExceptionally(new TimeoutException()));
-                unanswered.forEach(answer -> answer.completeExceptionally(new TimeoutException()));
+                timeOut(sent -> !sent.lastResort());
             }
         });
     }

@@ -160,7 +160,11 @@ final class Failover {
                     if (copies != null && failure.kind() == Failure.Kind.UNKNOWN) {
                         copies.inDoubt().set(true);
                     }
+                    boolean futile = call.hedged()
+                            && failure.kind() == Failure.Kind.OVERLOADED
+                            && !pace.allowsRetry(refusalsLeft < MAX_ANSWERED_ATTEMPTS);
                     boolean again = !rest.isEmpty()
+                            && !futile
                             && !isOvertaken(failure)
                             && (error == null
                                     ? failure.isTransient()

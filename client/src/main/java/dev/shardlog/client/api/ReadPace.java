@@ -3,7 +3,7 @@ package dev.shardlog.client.api;
 import java.time.Duration;
 
 /**
- * How long a client's reads usually take, and whether a slow one may go to a second node. A node that has just started answers,
+ * How long a client's reads usually take, and whether a slow or refused one may go to a second node. A node that has just started answers,
  * but late. Any thread may call.
  */
 final class ReadPace {
@@ -23,9 +23,19 @@ final class ReadPace {
     /** Earned by reads that ended, so a client's first reads are never repeated for being slow. */
     private int credit;
 
+    /** Spent by reads that a second node refused too. If the whole cluster is overloaded, asking again only adds to that. */
+    private int retryCredit = BURST * READS_PER_HEDGE;
+
     synchronized void ended(long tookNs) {
         usualNs += (tookNs - usualNs) / MEMORY;
         credit = Math.min(credit + 1, BURST * READS_PER_HEDGE);
+        retryCredit = Math.min(retryCredit + 1, BURST * READS_PER_HEDGE);
+    }
+
+    /** @param refusedBefore whether another node had refused this read already */
+    synchronized boolean allowsRetry(boolean refusedBefore) {
+        retryCredit = Math.max(retryCredit - (refusedBefore ? READS_PER_HEDGE : 0), -BURST * READS_PER_HEDGE);
+        return retryCredit > 0;
     }
 
     /** Pays for the hedge, if it allows one. */

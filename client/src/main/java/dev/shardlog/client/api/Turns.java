@@ -10,10 +10,14 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Bounds the requests that are under way to one node. Each takes a connection, so a stall would open one for every call, and the
  * handshakes would then outlast their timeouts and be started again and again. Any thread may call.
+ *
+ * <p>The bound rises while calls keep coming faster than the node answers them. That is an overload, which the node can refuse only
+ * if it sees it. A stall brings no answers, and a burst soon brings no more calls, so neither raises it far.
  */
 @SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
 final class Turns {
-    private static final int AT_ONCE = 64;
+    private static final int LEAST_AT_ONCE = 64;
+    private static final int MOST_AT_ONCE = 1024;
 
     private final SequencedSet<CompletableFuture<Done>> waiting = new LinkedHashSet<>();
     private final SequencedMap<CompletableFuture<Done>, Long> runningSinceNs = new LinkedHashMap<>();
@@ -21,12 +25,25 @@ final class Turns {
     /** One thread at a time gives turns, so requests that end at once do not recurse. */
     private boolean giving;
 
+    private int atOnce = LEAST_AT_ONCE;
+    private boolean answeredSinceCall;
+
     /** Completes {@code turn} when its request may be sent. */
     void await(CompletableFuture<Done> turn) {
         synchronized (this) {
+            if (answeredSinceCall && runningSinceNs.size() >= atOnce) {
+                atOnce = Math.min(atOnce + 1, MOST_AT_ONCE);
+            } else if (runningSinceNs.size() < atOnce / 4) {
+                atOnce = Math.max(atOnce - 1, LEAST_AT_ONCE);
+            }
+            answeredSinceCall = false;
             waiting.add(turn);
         }
         give();
+    }
+
+    synchronized void answered() {
+        answeredSinceCall = true;
     }
 
     /** Its request has ended, or will not be sent. */
@@ -60,7 +77,7 @@ final class Turns {
         while (true) {
             CompletableFuture<Done> next;
             synchronized (this) {
-                if (waiting.isEmpty() || runningSinceNs.size() >= AT_ONCE) {
+                if (waiting.isEmpty() || runningSinceNs.size() >= atOnce) {
                     giving = false;
                     return;
                 }

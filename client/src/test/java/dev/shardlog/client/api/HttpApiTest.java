@@ -176,6 +176,31 @@ class HttpApiTest {
     }
 
     @Test
+    void searchesThatEveryNodeRefusesAreSeldomRepeated() {
+        Reply refusal = refusing(new Failure(Failure.Kind.OVERLOADED, "no time"));
+        Node[] nodes = {new Node(refusal), new Node(refusal), new Node(refusal)};
+        try (HttpApi api = api(nodes)) {
+            for (int i = 0; i < 1000; i++) {
+                assertFails(api.search("things", "{}"), Failure.Kind.OVERLOADED, "no time");
+            }
+        }
+        assertThat(Stream.of(nodes).mapToInt(node -> node.requests.get()).sum()).isLessThan(1300);
+    }
+
+    @Test
+    void searchesThatOneNodeRefusesAllGoToAnother() {
+        Reply refusal = refusing(new Failure(Failure.Kind.OVERLOADED, "no memory"));
+        // Reads prefer a node that is no indexer, so they keep coming back to the one that refuses.
+        Reply ofIndexer = new Reply(200, Map.of(HttpApi.AVOID_HEADER, HttpApi.INDEXER), GREEN.body());
+        try (HttpApi api = api(new Node(refusal), new Node(ofIndexer))) {
+            for (int i = 0; i < 1000; i++) {
+                assertThat(api.search("things", "{}").join().path("status").asString())
+                        .isEqualTo("green");
+            }
+        }
+    }
+
+    @Test
     void readsKeepToAWriterAndLeaveTheIndexers() throws InterruptedException {
         Reply ofIndexer = new Reply(200, Map.of(HttpApi.AVOID_HEADER, HttpApi.INDEXER), GREEN.body());
         Node[] nodes = {new Node(ofIndexer), new Node(ofIndexer), new Node(ofIndexer), new Node(GREEN)};

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Admits searches, and chooses one replica of every partition for each. */
@@ -42,6 +43,8 @@ final class Scatter {
             LongAccumulator lagMillis,
             AtomicBoolean timedOut) {}
 
+    private record Traffic(ReplicaSelector selector, SearchWindow window) {}
+
     private static final int MOST_TOKENS = 1024;
     private static final int MOST_HISTORIES = 1024;
     private static final int MOST_CACHED_GROUPS = 64;
@@ -50,7 +53,7 @@ final class Scatter {
     private final Network network;
 
     /** By token, since each has queues of its own on the indexers, and searches of its own cost. */
-    private final Map<String, ReplicaSelector> selectors = new HashMap<>();
+    private final Map<String, Traffic> traffic = new HashMap<>();
 
     /** By the searched indexes that have floors of their own. */
     private final Map<List<String>, List<Group>> groups = new HashMap<>();
@@ -66,18 +69,26 @@ final class Scatter {
     }
 
     /**
-     * Throws {@code OVERLOADED} for the share of a token's searches that the busiest partition cannot take. If each
+     * Runs a search, or throws {@code OVERLOADED} if the busiest partition has no time for more of its token's. If each
      * indexer refused for itself, nearly every search would lose one partition and waste the work of the others.
      */
-    void admit(ClusterState state, String token) {
-        ReplicaSelector selector = selectorOf(token);
-        double excess = 0;
-        for (Group group : groups(state, List.of())) {
-            excess = Math.max(excess, selector.excess(group.replicas()));
-        }
-        if (excess > 0 && access.loop.random().nextDouble() < excess) {
+    <T> CompletableFuture<T> admit(
+            ClusterState state, String token, Function<ClusterState, CompletableFuture<T>> search) {
+        Traffic own = trafficOf(token);
+        if (!own.window().admit(backlog(own.selector()))) {
             throw Load.refusal();
         }
+        return CompletableFuture.completedFuture(state)
+                .thenCompose(search)
+                .whenComplete((result, error) -> own.window().end(backlog(own.selector())));
+    }
+
+    private double backlog(ReplicaSelector selector) {
+        double worst = 0;
+        for (Partition partition : access.metadata.state().layout().partitions()) {
+            worst = Math.max(worst, selector.standingBacklog(partition.replicas()));
+        }
+        return worst;
     }
 
     CompletableFuture<Rounds> search(ClusterState state, Search search, Caller caller) {
@@ -114,10 +125,15 @@ final class Scatter {
     }
 
     ReplicaSelector selectorOf(String token) {
-        if (selectors.size() > MOST_TOKENS) {
-            selectors.clear();
+        return trafficOf(token).selector();
+    }
+
+    private Traffic trafficOf(String token) {
+        if (traffic.size() > MOST_TOKENS) {
+            traffic.clear();
         }
-        return selectors.computeIfAbsent(token, unseen -> new ReplicaSelector(access, network));
+        return traffic.computeIfAbsent(
+                token, unseen -> new Traffic(new ReplicaSelector(access, network), new SearchWindow(access.loop)));
     }
 
     /** With the floors of the indexes that have these scopes. */

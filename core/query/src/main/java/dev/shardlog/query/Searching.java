@@ -273,25 +273,26 @@ public final class Searching {
         }
 
         private CompletableFuture<Result> start() {
-            return access.begin().thenCompose(known -> {
-                scatter.admit(known, parameters.token());
-                CompletableFuture<Access.Dated> confirmed = access.confirmed(parameters.maxStalenessMillis());
-                Guess guess = pin == null && guessesHold && !namesIndexes && NameResolver.isQuick(known, names)
-                        ? guess(known)
-                        : null;
-                return confirmed.thenCompose(dated -> {
-                    ClusterState state = dated.state();
-                    guessesHold = Scatter.isAlike(known, state);
-                    boolean alike = guessesHold;
-                    CompletableFuture<Found> answer = resolve(state)
-                            .thenCompose(indexes ->
-                                    alike && guess != null && guess.indexes().equals(indexes)
-                                            ? guess.found()
-                                            : find(state, indexes));
-                    return answer.thenApply(found -> {
-                        found.caller().lagMillis().accumulate(dated.ageMillis());
-                        return new Result(state, found.request(), found.caller(), found.rounds());
-                    });
+            return access.begin().thenCompose(known -> scatter.admit(known, parameters.token(), this::send));
+        }
+
+        private CompletableFuture<Result> send(ClusterState known) {
+            CompletableFuture<Access.Dated> confirmed = access.confirmed(parameters.maxStalenessMillis());
+            Guess guess = pin == null && guessesHold && !namesIndexes && NameResolver.isQuick(known, names)
+                    ? guess(known)
+                    : null;
+            return confirmed.thenCompose(dated -> {
+                ClusterState state = dated.state();
+                guessesHold = Scatter.isAlike(known, state);
+                boolean alike = guessesHold;
+                CompletableFuture<Found> answer = resolve(state)
+                        .thenCompose(indexes ->
+                                alike && guess != null && guess.indexes().equals(indexes)
+                                        ? guess.found()
+                                        : find(state, indexes));
+                return answer.thenApply(found -> {
+                    found.caller().lagMillis().accumulate(dated.ageMillis());
+                    return new Result(state, found.request(), found.caller(), found.rounds());
                 });
             });
         }

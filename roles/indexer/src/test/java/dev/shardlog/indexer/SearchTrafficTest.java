@@ -81,6 +81,17 @@ class SearchTrafficTest {
     }
 
     @Test
+    void hedgesDoNotDoubleTheWorkWhenAllReplicasAreSlow() {
+        SearchTier cold = new SearchTier(1, SearchWorkers::cold);
+        cold.indexers.keySet().forEach(name -> cold.slowness.put(name, 5.0));
+        cold.world.after(Duration.ofSeconds(1), cold.slowness::clear);
+        cold.offer(SHOP, CAPACITY_PER_S / 2, Duration.ofSeconds(3));
+        cold.world.runFor(Duration.ofSeconds(5));
+        // A search needs a request and an answer for each of four partitions.
+        assertThat(cold.messages / (8.0 * cold.results.size())).isLessThan(1.7);
+    }
+
+    @Test
     void aBurstIsNotRefused() {
         tier.offer(SHOP, CAPACITY_PER_S / 4, Duration.ofSeconds(3));
         tier.world.after(Duration.ofSeconds(1), () -> tier.offer(SHOP, 4 * CAPACITY_PER_S, Duration.ofMillis(100)));

@@ -11,9 +11,6 @@ import dev.shardlog.runtime.Failure;
 public record Load(float backlog, boolean standing) {
     public static final Load IDLE = new Load(0, false);
 
-    /** At this backlog every search is refused. The queue settles where the rest are as many as can be served. */
-    private static final double FULL = 3;
-
     private static final String REFUSAL =
             "the indexers have no time for more of this token's searches; send fewer or cheaper ones, or add replicas";
 
@@ -24,10 +21,5 @@ public record Load(float backlog, boolean standing) {
 
     public static boolean isRefusal(Failure failure) {
         return failure.getMessage().equals(REFUSAL);
-    }
-
-    /** The share of new searches to refuse. */
-    public double excess() {
-        return standing ? Math.clamp((backlog - 1) / (FULL - 1), 0, 1) : 0;
     }
 }

@@ -1,6 +1,7 @@
 package dev.shardlog.query.routing;
 
 import dev.shardlog.query.messages.Load;
+import dev.shardlog.query.messages.StandingQueue;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -11,17 +12,13 @@ final class ReplicaLoad {
     private static final float MOST_BACKLOG = 8;
     private static final long OVERLOAD_LASTS_NS = Duration.ofSeconds(3).toNanos();
 
-    /** Added to an overload until the next answer. Otherwise news that has faded would let a flood in, and not a few. */
-    private static final float BACKLOG_PER_REQUEST = 0.5f;
-
     private static final double LATENCY_FADES_NS = Duration.ofSeconds(3).toNanos();
 
     /** About how many recent answers the latency covers. */
     private static final int MEMORY = 4;
 
     private final Loop loop;
-    private Load faded = Load.IDLE;
-    private long fadedNs;
+    private Load reported = Load.IDLE;
     private long reportedNs;
     private double latencyNs;
     private long answeredNs;
@@ -33,17 +30,10 @@ final class ReplicaLoad {
     ReplicaLoad(Loop loop) {
         this.loop = loop;
         this.reportedNs = loop.nowNs();
-        this.fadedNs = reportedNs;
         this.answeredNs = reportedNs;
     }
 
     void asked() {
-        long nowNs = loop.nowNs();
-        Load load = load(nowNs);
-        if (load.standing()) {
-            faded = new Load(load.backlog() + BACKLOG_PER_REQUEST, true);
-            fadedNs = nowNs;
-        }
         if (unanswered++ == 0) {
             heardNs = loop.nowNs();
         }
@@ -67,14 +57,22 @@ final class ReplicaLoad {
     }
 
     void report(Load load) {
-        faded = new Load(Math.min(load.backlog(), MOST_BACKLOG), load.standing());
+        reported = new Load(Math.min(load.backlog(), MOST_BACKLOG), load.standing());
         reportedNs = loop.nowNs();
-        fadedNs = reportedNs;
     }
 
-    Load load(long nowNs) {
-        double backlog = faded.backlog() - (nowNs - fadedNs) / BACKLOG_FADES_NS;
-        return new Load((float) Math.max(0, backlog), faded.standing() && nowNs - reportedNs < OVERLOAD_LASTS_NS);
+    double backlog(long nowNs) {
+        return Math.max(0, reported.backlog() - (nowNs - reportedNs) / BACKLOG_FADES_NS);
+    }
+
+    /** As it was reported, if that was an overload. News that has merely faded must not let a flood in. */
+    double standingBacklog(long nowNs) {
+        return reported.standing() && nowNs - reportedNs < OVERLOAD_LASTS_NS ? reported.backlog() : 0;
+    }
+
+    /** Whether news of its backlog may be held up by that backlog. */
+    boolean isSilent(long nowNs) {
+        return unanswered > 0 && nowNs - heardNs > StandingQueue.HEALTHY_WAIT.toNanos();
     }
 
     int unanswered() {

@@ -102,7 +102,7 @@ public final class ReplicaSelector {
         List<Candidate> all = new ArrayList<>(replicas.size());
         for (String name : replicas) {
             ReplicaLoad load = loadOf(name);
-            double backlog = load.load(nowNs).backlog();
+            double backlog = load.backlog(nowNs);
             double cost = (backlog < OTHER_ZONE ? 0 : backlog + BACKLOG_PER_REQUEST * load.unanswered())
                     + (load.slownessNs(nowNs) > slowNs ? 2 * OTHER_ZONE : 0)
                     + (state.zoneOf(name).equals(zone) ? 0 : OTHER_ZONE);
@@ -130,16 +130,17 @@ public final class ReplicaSelector {
         return order;
     }
 
-    /** The share of the requests that even the least loaded of these replicas cannot take. */
-    public double excess(List<String> replicas) {
+    /** The backlog of the least loaded of these replicas, or 0 unless all are overloaded. */
+    public double standingBacklog(List<String> replicas) {
         ClusterState state = access.metadata.state();
         long nowNs = loop.nowNs();
         double least = Double.MAX_VALUE;
         for (int i = 0; i < replicas.size() && least > 0; i++) {
-            // One that is shunned has no room to offer, but its refusals do count.
-            double excess = loadOf(replicas.get(i)).load(nowNs).excess();
-            if (excess > 0 || isUsable(state, replicas.get(i))) {
-                least = Math.min(least, excess);
+            // One that is shunned or silent has no room to offer, but its refusals do count.
+            ReplicaLoad load = loadOf(replicas.get(i));
+            double backlog = load.standingBacklog(nowNs);
+            if (backlog > 1 || (!load.isSilent(nowNs) && isUsable(state, replicas.get(i)))) {
+                least = Math.min(least, backlog);
             }
         }
         return least == Double.MAX_VALUE ? 0 : least;
@@ -195,7 +196,7 @@ public final class ReplicaSelector {
                     return answer;
                 }
                 Failure failure = Failure.of(error);
-                throw Load.isRefusal(failure) && open.isEmpty() && (again || excess(order) > 0)
+                throw Load.isRefusal(failure) && open.isEmpty() && (again || standingBacklog(order) > 1)
                         ? end(failure)
                         : failure;
             });
@@ -203,7 +204,10 @@ public final class ReplicaSelector {
 
         @Override
         public boolean isBusy(String name) {
-            return loadOf(name).load(loop.nowNs()).backlog() > 1;
+            // If all are slow, hedges would multiply the work just when there is no time for it.
+            long nowNs = loop.nowNs();
+            ReplicaLoad load = loadOf(name);
+            return load.backlog(nowNs) > 1 || (load.unanswered() > 0 && 2 * load.slownessNs(nowNs) > nowNs - startNs);
         }
 
         private boolean isUp(String name) {

@@ -168,9 +168,8 @@ public final class Queries {
         Catalog catalog = stage.workload().catalog();
         int asked = 0;
         double endS = stage.scenario().durationS();
-        for (double nextS = spec.rate().next(0, endS, 1, random);
-                nextS < endS;
-                nextS = spec.rate().next(nextS, endS, 1, random)) {
+        QueryTimes times = new QueryTimes(spec, endS, stage.part().count());
+        for (double nextS = times.next(0, random); nextS < endS; nextS = times.next(nextS, random)) {
             double dueS = nextS;
             Workload.Drawn write =
                     stage.workload().draw(Op.SET, stage.workload().aim(dueS, random), random);
@@ -183,6 +182,8 @@ public final class Queries {
             stage.clock().sleepUntil(dueS);
             Waits own = waits.get(kind);
             if (!room.tryAcquire()) {
+                // The cluster has not refused it.
+                failures.record(dueS, Double.POSITIVE_INFINITY, 1);
                 fail(own, dueS, MOST_IN_FLIGHT + " queries were unanswered");
                 continue;
             }
@@ -195,6 +196,7 @@ public final class Queries {
                     } else {
                         search(api, search, own, dueS);
                     }
+                    times.answered(stage.clock().nowS());
                 } catch (Failure failure) {
                     failures.record(dueS, stage.clock().nowS() - dueS, 1);
                     fail(own, dueS, failure.getMessage());

@@ -18,6 +18,8 @@ public record BySecond(Stage stage, Queries queries, Gauges gauges, Waits latene
         all.put("query_p99_ms", quantiles(0.99, queries.waits()));
         queries.waitsByKind()
                 .forEach((kind, waits) -> all.put("query_p99_ms." + kind, quantiles(0.99, List.of(waits))));
+        all.put("query_refusal_p99_ms", quantiles(0.99, List.of(queries.failures())));
+        all.put("query_goodput_per_s", counts(queries.good()));
         all.put("visible_p99_ms", quantiles(0.99, queries.visible(Set.of())));
         all.put("change_visible_p99_ms", quantiles(0.99, queries.changeVisible(Set.of())));
         all.put("paced_entries", each(second -> new Figure.Worst(gauges.pacedEntries(second, second + 1))));
@@ -35,6 +37,10 @@ public record BySecond(Stage stage, Queries queries, Gauges gauges, Waits latene
 
     private List<Figure> quantiles(double fraction, List<Waits> waits) {
         return each(second -> new Figure.Quantile(fraction, List.of(Spread.of(waits, second, second + 1))));
+    }
+
+    private List<Figure> counts(Waits waits) {
+        return each(second -> new Figure.Total((double) Spread.of(List.of(waits), second, second + 1).count()));
     }
 
     private List<Figure> each(IntFunction<Figure> ofSecond) {
