@@ -75,7 +75,7 @@ final class Fields {
         return raw('}').finish();
     }
 
-    private void reserve(int more) {
+    void reserve(int more) {
         if (size + more > bytes.length) {
             bytes = Arrays.copyOf(bytes, size + more + HEADROOM_BYTES);
         }

@@ -8,15 +8,13 @@ import dev.shardlog.protocol.Op;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * The open-loop load. Each driver is a thread with a client of its own and a share of the producers. It makes a batch
+ * The open-loop load. Each driver has a client of its own and a share of the producers, with a thread for each group. That makes a batch
  * before that falls due, sleeps until then, and hands it over without waiting for the cluster. Every zone has as
  * many drivers as the others.
  */
@@ -32,7 +30,7 @@ public final class Generator {
     private final Stage stage;
     private final LoadClients traffic;
     private final Waits lateness = new Waits();
-    private final List<List<Flow>> drivers = new ArrayList<>();
+    private final List<Flow> flows = new ArrayList<>();
 
     /** One driver's producers of one group, whose batches together are one Poisson process. */
     private final class Flow {
@@ -59,7 +57,13 @@ public final class Generator {
             drawDue();
         }
 
-        void send() throws InterruptedException {
+        void run() throws InterruptedException {
+            while (Double.isFinite(dueS)) {
+                send();
+            }
+        }
+
+        private void send() throws InterruptedException {
             int producer = random.nextInt(senders.length);
             if (dueS >= diesAtS[producer]) {
                 senders[producer].retire(random.nextDouble() < group.crashFraction());
@@ -116,14 +120,12 @@ public final class Generator {
         }
         for (int driver = 0; driver < driverCount; driver++) {
             ShardlogClient client = traffic.newClient(driver);
-            List<Flow> flows = new ArrayList<>();
             for (int group = 0; group < counts.length; group++) {
                 if (counts[group][driver] > 0) {
                     RandomGenerator random = stage.random("driver " + driver + " group " + group);
                     flows.add(new Flow(stage.scenario().producers().get(group), counts[group][driver], client, random));
                 }
             }
-            drivers.add(flows);
         }
     }
 
@@ -160,8 +162,8 @@ public final class Generator {
 
     public List<Thread> start() {
         List<Thread> threads = new ArrayList<>();
-        for (List<Flow> flows : drivers) {
-            threads.add(stage.workers().startTimed("generator-" + threads.size(), () -> run(flows)));
+        for (Flow flow : flows) {
+            threads.add(stage.workers().startTimed("generator-" + threads.size(), flow::run));
         }
         return threads;
     }
@@ -169,14 +171,5 @@ public final class Generator {
     /** How long after its time each batch was handed over. */
     public Waits lateness() {
         return lateness;
-    }
-
-    private static void run(List<Flow> flows) throws InterruptedException {
-        Comparator<Flow> byDue = Comparator.comparingDouble(flow -> flow.dueS);
-        for (Flow next = Collections.min(flows, byDue);
-                Double.isFinite(next.dueS);
-                next = Collections.min(flows, byDue)) {
-            next.send();
-        }
     }
 }

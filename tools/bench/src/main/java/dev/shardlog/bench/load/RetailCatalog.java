@@ -199,16 +199,17 @@ final class RetailCatalog implements Catalog {
     /** All that no {@code set} or {@code add} changes. The last string is left open. */
     private static Fields text(int bytes, RandomGenerator random) {
         Fields fields = Words.append(new Fields(bytes).raw(TITLE), WORDS.draw(random));
-        for (int left = lognormal(16, 0.5, 3, 40, random) - 1; left > 0; left--) {
-            Words.append(fields.raw(' '), WORDS.draw(random));
-        }
+        Words.appendDrawn(fields, WORDS, lognormal(16, 0.5, 3, 40, random) - 1, random);
         Words.append(fields.raw(BRAND), BRANDS.draw(random));
         int department = DEPARTMENTS.draw(random);
         fields.raw(DEPARTMENT).number(department);
         fields.raw(CATEGORY).number(department).raw('-').number(LEAVES.draw(random));
-        int start = fields.raw(DESCRIPTION).size();
-        while (fields.size() < bytes - TAIL_BYTES) {
-            Words.append(fields.size() == start ? fields : fields.raw(' '), WORDS.draw(random));
+        int end = bytes - TAIL_BYTES;
+        if (fields.raw(DESCRIPTION).size() < end) {
+            Words.append(fields, WORDS.draw(random));
+        }
+        while (fields.size() < end) {
+            Words.appendDrawn(fields, WORDS, Math.ceilDiv(end - fields.size(), Words.MOST_BYTES), random);
         }
         return fields;
     }

@@ -10,6 +10,7 @@ import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** One producer, with its writes entered in the history as they are sent and acknowledged. Any thread may call. */
@@ -17,7 +18,9 @@ public final class Sender {
     private final Stage stage;
     private final LoadClients traffic;
     private final Producer producer;
-    private final @Nullable Sent[] lastByShard;
+    /** Null once acknowledged, since the order in real time then covers the next. So it does not outlive a collection. */
+    private final AtomicReferenceArray<@Nullable Sent> lastByShard;
+
     private final AtomicInteger unended = new AtomicInteger();
     private volatile boolean crashed;
     private volatile boolean retired;
@@ -26,7 +29,7 @@ public final class Sender {
         this.stage = stage;
         this.traffic = traffic;
         this.producer = producer;
-        this.lastByShard = new Sent[stage.shards()];
+        this.lastByShard = new AtomicReferenceArray<>(stage.shards());
     }
 
     /** Never waits for the cluster. The lock makes the history's order the producer's. */
@@ -41,8 +44,8 @@ public final class Sender {
         }
         for (int part = 0; part < batch.shards.length; part++) {
             int shard = batch.shards[part];
-            batch.parts[part] = stage.history().of(shard).ledger().sending(batch.hashes[part], lastByShard[shard]);
-            lastByShard[shard] = batch.parts[part];
+            batch.parts[part] = stage.history().of(shard).ledger().sending(batch.hashes[part], lastByShard.get(shard));
+            lastByShard.setRelease(shard, batch.parts[part]);
         }
         unended.incrementAndGet();
         producer.append(batch.takeWrites(), (write, ack) -> acked(batch, write, ack))
@@ -88,6 +91,7 @@ public final class Sender {
         history.waits().record(batch.dueS, stage.clock().nowS() - batch.dueS, batch.parts[part].count());
         history.ledger().acked(batch.parts[part], ack.position(), ack.timestamp());
         batch.answered[part] = true;
+        lastByShard.compareAndSet(batch.shards[part], batch.parts[part], null);
     }
 
     private void ended(DueWrites batch, @Nullable Throwable error) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.bench.verdict.Hashes;
 import java.util.Arrays;
+import java.util.random.RandomGenerator;
 
 /**
  * Spells each rank as a word of its own, with a syllable for each digit, so that common words are short. Two hashed
@@ -18,12 +19,15 @@ final class Words {
 
     private static final String LETTERS = "etaoinshrdlcumwy";
 
+    /** Of a word below the rank of 2^19, with its space. */
+    static final int MOST_BYTES = 20;
+
     private Words() {}
 
     /** Generators draw millions of words a second, so they copy them from here: | length 1 | letters |. */
     private static final class Table {
         static final int WORDS = 1 << 19;
-        static final int SLOT_BYTES = 20;
+        static final int SLOT_BYTES = MOST_BYTES;
         static final byte[] SLOTS = new byte[WORDS * SLOT_BYTES];
 
         static {
@@ -40,6 +44,22 @@ final class Words {
     static Fields append(Fields fields, int rank) {
         int at = rank * Table.SLOT_BYTES;
         return rank < Table.WORDS ? fields.raw(Table.SLOTS, at + 1, Table.SLOTS[at]) : compose(fields, rank);
+    }
+
+    /** Each follows a space. The lengths are read first, so that the table's misses of the cache overlap. */
+    static void appendDrawn(Fields fields, Zipf words, int count, RandomGenerator random) {
+        int[] ranks = new int[count];
+        for (int i = 0; i < count; i++) {
+            ranks[i] = words.draw(random);
+        }
+        int bytes = count;
+        for (int rank : ranks) {
+            bytes += Table.SLOTS[rank * Table.SLOT_BYTES];
+        }
+        fields.reserve(bytes);
+        for (int rank : ranks) {
+            append(fields.raw(' '), rank);
+        }
     }
 
     private static Fields compose(Fields fields, int rank) {

@@ -31,6 +31,8 @@ final class Zipf {
         long bits = random.nextLong();
         int rank = (int) Math.unsignedMultiplyHigh(bits, slots.length);
         long slot = slots[rank];
-        return (bits & Integer.MAX_VALUE) < slot >>> 32 ? rank : (int) slot;
+        // A branch here could not be predicted, and would keep the next draw's miss of the cache from starting.
+        int kept = (int) (((bits & Integer.MAX_VALUE) - (slot >>> 32)) >> 63);
+        return (rank & kept) | ((int) slot & ~kept);
     }
 }

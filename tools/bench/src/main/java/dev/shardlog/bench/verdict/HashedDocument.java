@@ -35,10 +35,12 @@ public final class HashedDocument {
     private static final String SKU = "sku";
     private static final long[] NO_TAGS = {};
 
+    private static final int GROWTH = 8;
     private static final int KEYWORD_CHARS = 24;
     private static final JsonFactory JSON = Codecs.json(Codecs.DEPTH);
 
-    private long[] fields = new long[0];
+    private long[] fields = new long[GROWTH];
+    private int used;
     private long textBits;
     private long[] tags = NO_TAGS;
     private List<HashedDocument> variants = List.of();
@@ -72,9 +74,14 @@ public final class HashedDocument {
     /** The {@link #key} of a field that holds this string. */
     static long keyOf(String text) {
         // Short strings share a hashCode too often for terms to be counted by it.
-        return text.length() > KEYWORD_CHARS
-                ? text.hashCode()
-                : text.chars().asLongStream().reduce(1, Hashes::mix);
+        if (text.length() > KEYWORD_CHARS) {
+            return text.hashCode();
+        }
+        long key = 1;
+        for (int i = 0; i < text.length(); i++) {
+            key = Hashes.mix(key, text.charAt(i));
+        }
+        return key;
     }
 
     /** Reads the object at whose start the parser stands. */
@@ -111,7 +118,7 @@ public final class HashedDocument {
     /** The hash of a field's value; 0 if it is missing. */
     long key(String field) {
         int at = find(field.hashCode());
-        return at == fields.length ? 0 : fields[at + 1];
+        return at == used ? 0 : fields[at + 1];
     }
 
     /** The {@link #key} of each of a field's values. */
@@ -119,8 +126,19 @@ public final class HashedDocument {
         return field.equals(TAGS) ? tags : new long[] {key(field)};
     }
 
+    /** Returns whether it could. Millions are kept, and each one that is replaced lengthens the collector's pauses. */
+    boolean overwriteWith(HashedDocument other) {
+        if (other.used > fields.length || tags.length + other.tags.length + variants.size() + other.variants.size() > 0) {
+            return false;
+        }
+        System.arraycopy(other.fields, 0, fields, 0, other.used);
+        used = other.used;
+        textBits = other.textBits;
+        return true;
+    }
+
     void set(HashedDocument changes) {
-        for (int i = 0; i < changes.fields.length; i += 2) {
+        for (int i = 0; i < changes.used; i += 2) {
             put(changes.fields[i], changes.fields[i + 1]);
         }
     }
@@ -167,7 +185,7 @@ public final class HashedDocument {
     }
 
     void add(HashedDocument amounts) {
-        for (int i = 0; i < amounts.fields.length; i += 2) {
+        for (int i = 0; i < amounts.used; i += 2) {
             put(amounts.fields[i], bits(number(amounts.fields[i]) + Double.longBitsToDouble(amounts.fields[i + 1])));
         }
     }
@@ -175,13 +193,13 @@ public final class HashedDocument {
     /** The value of a numeric field; 0 if it is missing. */
     double number(long name) {
         int at = find(name);
-        return at == fields.length ? 0 : Double.longBitsToDouble(fields[at + 1]);
+        return at == used ? 0 : Double.longBitsToDouble(fields[at + 1]);
     }
 
     /** The order of the fields does not matter. */
     public long fingerprint() {
         long sum = 0;
-        for (int i = 0; i < fields.length; i += 2) {
+        for (int i = 0; i < used; i += 2) {
             sum += Hashes.mix(fields[i], fields[i + 1]);
         }
         return sum | 1;
@@ -189,7 +207,7 @@ public final class HashedDocument {
 
     private int find(long name) {
         int at = 0;
-        while (at < fields.length && fields[at] != name) {
+        while (at < used && fields[at] != name) {
             at += 2;
         }
         return at;
@@ -197,8 +215,11 @@ public final class HashedDocument {
 
     private void put(long name, long value) {
         int at = find(name);
-        if (at == fields.length) {
-            fields = Arrays.copyOf(fields, at + 2);
+        if (at == used) {
+            if (used == fields.length) {
+                fields = Arrays.copyOf(fields, used + GROWTH);
+            }
+            used += 2;
             fields[at] = name;
         }
         fields[at + 1] = value;

@@ -132,7 +132,12 @@ public final class Replay {
 
     private void apply(Step step) {
         switch (step.op()) {
-            case UPSERT -> documents.put(step.id(), step.doc());
+            case UPSERT -> {
+                HashedDocument old = documents.get(step.id());
+                if (old == null || !old.overwriteWith(step.doc())) {
+                    documents.put(step.id(), step.doc());
+                }
+            }
             case DELETE -> documents.remove(step.id());
             case DROP -> documents.clear();
             case CLAIM -> {}
