@@ -122,7 +122,7 @@ final class Endpoint {
 
     private void checkReads() {
         long nowNs = System.nanoTime();
-        for (Read read : watchedReads) {
+        for (Read read : List.copyOf(watchedReads)) {
             if (read.answer().isDone()) {
                 watchedReads.remove(read);
             } else if (nowNs - read.sinceNs() > SLOW_READ_NS) {

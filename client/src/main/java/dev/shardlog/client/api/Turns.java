@@ -26,24 +26,26 @@ final class Turns {
     private boolean giving;
 
     private int atOnce = LEAST_AT_ONCE;
-    private boolean answeredSinceCall;
+
+    /** Recent answers, each of which lets the bound rise by one. */
+    private int credit;
 
     /** Completes {@code turn} when its request may be sent. */
     void await(CompletableFuture<Done> turn) {
         synchronized (this) {
-            if (answeredSinceCall && runningSinceNs.size() >= atOnce) {
+            if (credit > 0 && runningSinceNs.size() + waiting.size() >= atOnce) {
+                credit--;
                 atOnce = Math.min(atOnce + 1, MOST_AT_ONCE);
             } else if (runningSinceNs.size() < atOnce / 4) {
                 atOnce = Math.max(atOnce - 1, LEAST_AT_ONCE);
             }
-            answeredSinceCall = false;
             waiting.add(turn);
         }
         give();
     }
 
     synchronized void answered() {
-        answeredSinceCall = true;
+        credit = Math.min(credit + 1, runningSinceNs.size());
     }
 
     /** Its request has ended, or will not be sent. */

@@ -58,6 +58,6 @@ class TurnsTest {
             answer();
         }
         call(10_000);
-        assertThat(underWay).hasSize(64);
+        assertThat(underWay).hasSize(65);
     }
 }

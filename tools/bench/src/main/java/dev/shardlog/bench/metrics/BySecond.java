@@ -40,7 +40,8 @@ public record BySecond(Stage stage, Queries queries, Gauges gauges, Waits latene
     }
 
     private List<Figure> counts(Waits waits) {
-        return each(second -> new Figure.Total((double) Spread.of(List.of(waits), second, second + 1).count()));
+        return each(second -> new Figure.Total(
+                (double) Spread.of(List.of(waits), second, second + 1).count()));
     }
 
     private List<Figure> each(IntFunction<Figure> ofSecond) {

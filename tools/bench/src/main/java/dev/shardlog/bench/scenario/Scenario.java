@@ -72,8 +72,9 @@ public record Scenario(
     /** The same, with the rates of writes and of queries multiplied. */
     public Scenario scaled(double factor) {
         Rules.that(factor > 0 && Double.isFinite(factor), "the scale must be a positive number");
-        Queries asked =
-                queries == null ? null : new Queries(queries.rate().times(factor), queries.timesBest(), queries.mix(), queries.flood());
+        Queries asked = queries == null
+                ? null
+                : new Queries(queries.rate().times(factor), queries.timesBest(), queries.mix(), queries.flood());
         return new Scenario(
                 name,
                 seed,
@@ -224,7 +225,10 @@ public record Scenario(
 
     /** @param timesBest raises the rate to this multiple of the most that have been answered in a second so far */
     public record Queries(
-            Curve rate, @Nullable Curve timesBest, QueryMix mix, @Nullable Flood flood) {
+            Curve rate,
+            @Nullable Curve timesBest,
+            QueryMix mix,
+            @Nullable Flood flood) {
         public Queries {
             Rules.present(rate, "rate");
             Rules.present(mix, "mix");

@@ -128,7 +128,8 @@ public final class HashedDocument {
 
     /** Returns whether it could. Millions are kept, and each one that is replaced lengthens the collector's pauses. */
     boolean overwriteWith(HashedDocument other) {
-        if (other.used > fields.length || tags.length + other.tags.length + variants.size() + other.variants.size() > 0) {
+        if (other.used > fields.length
+                || tags.length + other.tags.length + variants.size() + other.variants.size() > 0) {
             return false;
         }
         System.arraycopy(other.fields, 0, fields, 0, other.used);
