@@ -38,7 +38,12 @@ public final class BrokerBackend implements Backend {
     private List<Server> placedAmong = List.of();
 
     public BrokerBackend(Loop loop, Network network, Registry registry) {
-        this.peers = new BrokerPeers(loop, network, registry);
+        this(loop, network, registry, "");
+    }
+
+    /** @param readZone that of a node which reads the whole log, since bytes between zones cost money; empty for any other */
+    public BrokerBackend(Loop loop, Network network, Registry registry, String readZone) {
+        this.peers = new BrokerPeers(loop, network, registry, readZone);
         this.suspects = new SuspectBrokers(peers, placements::clear);
         this.outbox = new Outbox(peers, suspects, MAX_BACKLOG_BYTES);
         this.repairs = new TailRepairs(peers);

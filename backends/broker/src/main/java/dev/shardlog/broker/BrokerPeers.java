@@ -24,10 +24,14 @@ final class BrokerPeers {
     private final CopyReader copies;
 
     BrokerPeers(Loop loop, Network network, Registry registry) {
+        this(loop, network, registry, "");
+    }
+
+    BrokerPeers(Loop loop, Network network, Registry registry, String readZone) {
         this.loop = loop;
         this.network = network;
         this.registry = registry;
-        this.copies = new CopyReader(this);
+        this.copies = new CopyReader(this, readZone);
     }
 
     Loop loop() {

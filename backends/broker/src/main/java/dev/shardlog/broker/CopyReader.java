@@ -23,10 +23,12 @@ final class CopyReader {
     private static final Duration LONGEST_PROBATION = Duration.ofSeconds(8);
 
     private final BrokerPeers peers;
+    private final String zone;
     private final Hedge<String> small;
     private final Hedge<String> bulk;
 
-    CopyReader(BrokerPeers peers) {
+    CopyReader(BrokerPeers peers, String zone) {
+        this.zone = zone;
         this.peers = peers;
         Loop loop = peers.loop();
         Duration most = loop.timings().brokerHedge();
@@ -41,7 +43,7 @@ final class CopyReader {
 
     CompletableFuture<List<Block>> read(List<Holder> holders, ReadBlocks request) {
         boolean isBulk = request.maxBytes() > BlockStore.SMALL_READ_BYTES;
-        Comparator<Holder> order = Comparator.comparingInt(this::doubt);
+        Comparator<Holder> order = Comparator.comparingInt(this::doubt).thenComparing(this::isFar);
         List<String> names = holders.stream()
                 .sorted(isBulk ? order.thenComparing(sameForAllShards(holders)) : order)
                 .map(Holder::name)
@@ -78,6 +80,11 @@ final class CopyReader {
     private static Comparator<Holder> sameForAllShards(List<Holder> holders) {
         return Comparator.comparingLong(holder -> Placements.rank(
                 holders.stream().mapToInt(each -> each.name().hashCode()).sum(), holder.name()));
+    }
+
+    private boolean isFar(Holder holder) {
+        Server server = peers.find(holder.name());
+        return !zone.isEmpty() && (server == null || !server.zone().equals(zone));
     }
 
     private int doubt(Holder holder) {

@@ -5,10 +5,12 @@ import static dev.shardlog.broker.Scene.between;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.broker.store.OffsetSet;
+import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.TestAppender;
 import dev.shardlog.testkit.Wires;
 import java.io.IOException;
@@ -295,5 +297,22 @@ class BrokerUpkeepTest {
 
         again.lift();
         roomy.awaitGreen();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"A", "B", "C"})
+    void aReaderThatNamesItsZoneReadsThereWhileItCan(String near) {
+        scene.written(SEGMENT, 3, 1000);
+        SimNode node = scene.world.start("copier");
+        Loglet loglet = new BrokerBackend(node, node.network(), scene.registry.view(node), "zone-" + near)
+                .loglet(SEGMENT, scene.registry.placementOf(SEGMENT));
+        Wires.Rule far = scene.wires.drop(
+                message -> message.from().equals("copier") && !message.to().equals(near));
+        assertThat(scene.world.await(loglet.read(0, 3, 1 << 20))).hasSize(3);
+        assertThat(far.hits()).isZero();
+
+        far.lift();
+        scene.brokers.node(near).kill();
+        assertThat(scene.world.await(loglet.read(0, 3, 1 << 20))).hasSize(3);
     }
 }

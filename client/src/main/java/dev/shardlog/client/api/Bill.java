@@ -30,10 +30,15 @@ public record Bill(double transfer, double requests, double storage) {
                 0);
     }
 
-    /** The log that the retention keeps, once it has filled. */
-    public static Bill ofStorage(double writtenBytesPerS, Duration retention, boolean onBrokers) {
-        double keptGib = writtenBytesPerS * STORED_PER_BYTE * (double) retention.toMillis() / 1e3 / GIB;
-        return new Bill(0, 0, keptGib * (onBrokers ? COPIES_ON_BROKERS * PER_GIB_ON_A_DISK : PER_GIB_IN_A_BUCKET));
+    /** The log that is kept for so long in each place, once it has filled. */
+    public static Bill ofStorage(double writtenBytesPerS, Duration onBrokers, Duration inBucket) {
+        double gibPerMs = writtenBytesPerS * STORED_PER_BYTE / 1e3 / GIB;
+        return new Bill(
+                0,
+                0,
+                gibPerMs
+                        * ((double) onBrokers.toMillis() * COPIES_ON_BROKERS * PER_GIB_ON_A_DISK
+                                + (double) inBucket.toMillis() * PER_GIB_IN_A_BUCKET));
     }
 
     public Bill plus(Bill other) {

@@ -27,7 +27,7 @@ public final class LogArchive {
     /** A segment is open for up to an hour, and its move takes some minutes. */
     private static final Duration BESIDES_RETENTION = Duration.ofMinutes(75);
 
-    private static final Duration DEFAULT_RETENTION = Duration.ofMinutes(45);
+    public static final Duration DEFAULT_RETENTION = Duration.ofMinutes(45);
 
     private LogArchive() {}
 
@@ -68,8 +68,13 @@ public final class LogArchive {
     public static long keptMillisOn(ClusterState state, String backend) {
         long retentionMillis = state.settings().retentionMillis();
         return covers(state, backend) && replacesBrokers(state)
-                ? Math.min(retentionMillis, brokerRetentionMillis(state) + BESIDES_RETENTION.toMillis())
+                ? keptMillis(retentionMillis, brokerRetentionMillis(state))
                 : retentionMillis;
+    }
+
+    /** The same for brokers whose segments do move. */
+    public static long keptMillis(long retentionMillis, long brokerRetentionMillis) {
+        return Math.min(retentionMillis, brokerRetentionMillis + BESIDES_RETENTION.toMillis());
     }
 
     /** The segments that are due to leave the brokers. A takeover's checkpoint stays, so that writes never need the bucket. */

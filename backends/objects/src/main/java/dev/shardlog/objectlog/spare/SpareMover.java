@@ -31,7 +31,7 @@ final class SpareMover {
     private static final int MOST_TURNS_SKIPPED = 16;
     private static final Duration ANSWER_AFTER = Duration.ofSeconds(1);
 
-    /** A failed attempt may leave a pack behind, so attempts grow rarer. */
+    /** A failed attempt may leave a pack behind, so attempts grow rarer, unless the bucket takes no puts at all. */
     private record Setback(String reason, int streak, long atNs) {}
 
     private final ServiceContext context;
@@ -60,7 +60,7 @@ final class SpareMover {
         if (!moving.contains(shard)
                 && (last == null
                         || loop.hasElapsed(
-                                last.atNs(), period.multipliedBy(Math.min(last.streak() - 1, MOST_TURNS_SKIPPED))))) {
+                                last.atNs(), period.multipliedBy(Math.min(last.streak() - 2, MOST_TURNS_SKIPPED))))) {
             waiting.add(shard);
             startMoves();
         }
@@ -93,17 +93,29 @@ final class SpareMover {
 
     /** A segment that cannot be moved keeps no later one on the brokers. */
     private void moveAll(int shard, Iterator<Part> aged, String trouble) {
-        if (aged.hasNext()) {
+        while (aged.hasNext()) {
             Part part = aged.next();
-            loop.when(
-                    isAged(part) ? move(part) : Done.now(),
-                    done -> loop.execute(() -> moveAll(shard, aged, trouble)),
-                    failure -> loop.execute(() -> moveAll(shard, aged, failure.getMessage())));
-            return;
+            if (isAged(part)) {
+                long asOf = context.registry().version();
+                loop.when(
+                        store.mark(),
+                        marked -> loop.when(
+                                move(part, asOf),
+                                moved -> moveAll(shard, aged, trouble),
+                                failure -> moveAll(shard, aged, failure.getMessage())),
+                        outage -> finish(shard, outage.getMessage(), 2));
+                return;
+            }
         }
+        finish(shard, trouble, Integer.MAX_VALUE);
+    }
+
+    private void finish(int shard, String trouble, int longestStreak) {
         Setback last = setbacks.remove(shard);
         if (!trouble.isEmpty()) {
-            setbacks.put(shard, new Setback(trouble, last == null ? 1 : last.streak() + 1, loop.nowNs()));
+            setbacks.put(
+                    shard,
+                    new Setback(trouble, last == null ? 1 : Math.min(last.streak() + 1, longestStreak), loop.nowNs()));
         }
         moving.remove(shard);
         loop.execute(this::startMoves);
@@ -114,10 +126,8 @@ final class SpareMover {
     }
 
     /** Needless packs that a crash leaves behind go with their segment. */
-    private CompletableFuture<Done> move(Part part) {
-        long asOf = context.registry().version();
-        return store.mark()
-                .thenCompose(marked -> prove(part))
+    private CompletableFuture<Done> move(Part part, long asOf) {
+        return prove(part)
                 .thenCompose(needless -> log.replaceBySpare(part.id(), asOf).thenApply(moved -> {
                     loop.detach(store.delete(needless));
                     return moved;

@@ -165,9 +165,9 @@ public final class Gauges {
     }
 
     /** This part's share: the storage of what it wrote, and all traffic if it leads. */
-    Bill bill(double fromS, double toS, Duration retention, boolean onBrokers) {
+    Bill bill(double fromS, double toS, Duration onBrokers, Duration inBucket) {
         double spanS = toS - fromS;
-        Bill storage = Bill.ofStorage(bytes.between(fromS, toS) / spanS, retention, onBrokers);
+        Bill storage = Bill.ofStorage(bytes.between(fromS, toS) / spanS, onBrokers, inBucket);
         return stage.part().leads()
                 ? storage.plus(Bill.ofTraffic(
                         crossedBytes.between(fromS, toS) / spanS, puts(fromS, toS) / spanS, gets(fromS, toS) / spanS))

@@ -14,7 +14,10 @@ import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.timeline.Hit;
 import dev.shardlog.bench.timeline.Switches;
 import dev.shardlog.client.api.Bill;
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.runtime.Periods;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -215,7 +218,21 @@ public record Measures(
     /** A period with shards on both backends is priced on brokers' disks, which are the dearer. */
     private Bill bill(double fromS, double toS) {
         boolean onObjects = switches.soleBackend(fromS, toS).equals(Optional.of(ClusterOptions.OBJECTS));
-        return gauges.bill(fromS, toS, Site.optionsOf(stage.scenario()).retentionPeriod(), !onObjects);
+        Duration retention = Site.optionsOf(stage.scenario()).retentionPeriod();
+        if (onObjects) {
+            return gauges.bill(fromS, toS, Duration.ZERO, retention);
+        }
+        Map<String, String> settings = stage.scenario().settings();
+        if ("off".equals(settings.get("archive"))) {
+            return gauges.bill(fromS, toS, retention, Duration.ZERO);
+        }
+        Duration afterEnd =
+                Periods.parse(settings.getOrDefault("broker_retention", "")).orElse(LogArchive.DEFAULT_RETENTION);
+        return gauges.bill(
+                fromS,
+                toS,
+                Duration.ofMillis(LogArchive.keptMillis(retention.toMillis(), afterEnd.toMillis())),
+                retention);
     }
 
     private static Figure perSecond(Waits waits, boolean measured, double fromS, double toS) {

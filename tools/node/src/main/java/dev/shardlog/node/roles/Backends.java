@@ -15,10 +15,17 @@ import java.util.function.Function;
 /** One loop's clients of the cluster's backends, by name. Only this class knows which kinds of backend there are. */
 final class Backends implements Function<String, Backend> {
     private final Host host;
+    private final String readZone;
     private final Map<String, Backend> clients = new HashMap<>();
 
     Backends(Host host) {
+        this(host, "");
+    }
+
+    /** @param readZone where it reads from brokers if it can */
+    Backends(Host host, String readZone) {
         this.host = host;
+        this.readZone = readZone;
     }
 
     @Override
@@ -33,7 +40,7 @@ final class Backends implements Function<String, Backend> {
         }
         Registry registry = new BackendRegistry(host.metadata(), name);
         return switch (spec.servedBy()) {
-            case BROKER -> new BrokerBackend(host.loop(), host.network(), registry);
+            case BROKER -> new BrokerBackend(host.loop(), host.network(), registry, readZone);
             case OBJECT_LOG -> new ObjectBackend(host.loop(), host.network(), registry, host.zone());
             default -> throw new IllegalStateException("no backend is served by " + spec.servedBy());
         };

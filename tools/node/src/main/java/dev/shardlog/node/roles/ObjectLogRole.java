@@ -54,7 +54,8 @@ final class ObjectLogRole {
                     ObjectTuning.DEFAULT.withMemory(Runtime.getRuntime().maxMemory() / 3));
             if (backend.equals(ClusterOptions.OBJECTS)) {
                 service.keepSpareOf(
-                        new BrokersLog(host.loop(), metadata, host.presence(), new Backends(host)), SparePacker.PERIOD);
+                        new BrokersLog(host.loop(), metadata, host.presence(), new Backends(host, host.zone())),
+                        SparePacker.PERIOD);
             }
             return service;
         });
