@@ -75,7 +75,7 @@ def runbook_upgrade(trial):
     clients.switching.clear()
     trial.rest(1)
     trial.settle_on("brokers")
-    command(trial, "switch", "--to", "objects", "--shards", "0-3")
+    command(trial, "switch", "--no-guard", "--to", "objects", "--shards", "0-3")
     trial.rest(3)
 
     def settled_facts():
@@ -102,7 +102,7 @@ def runbook_upgrade(trial):
     trial.read_to_tails("a reader after the upgrade")
     command(trial, "set", "format=latest")
     for backend in ("objects", "brokers"):
-        command(trial, "switch", "--to", backend)
+        command(trial, "switch", "--no-guard", "--to", backend)
         trial.rest(5)
     api.insist("DELETE", "/_log/consumers/warehouse")
     trial.finish()

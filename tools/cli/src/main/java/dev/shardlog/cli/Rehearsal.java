@@ -62,7 +62,8 @@ public final class Rehearsal {
         }
         try (ShardlogClient client = ShardlogClient.connect(urls, blueprint.token())) {
             Producer producer = client.newProducer(ProducerOptions.DEFAULT);
-            for (String command : List.of("status", "switch --to objects", "switch --to brokers")) {
+            for (String command :
+                    List.of("status", "switch --no-guard --to objects", "switch --no-guard --to brokers")) {
                 String[] line = Stream.concat(
                                 Stream.of(command.split(" ")),
                                 Stream.of("--url=" + urls.getFirst(), "--token-file=" + token))

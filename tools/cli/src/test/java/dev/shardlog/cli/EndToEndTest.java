@@ -79,7 +79,7 @@ class EndToEndTest {
         ClusterFile manifest = cluster.manifest();
         Map<String, Ack> acked = new ConcurrentHashMap<>();
         try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
-            underLoad(client, acked, "switch --to objects", "switch --to brokers");
+            underLoad(client, acked, "switch --no-guard --to objects", "switch --no-guard --to brokers");
             assertHolds(client.http(), acked, THERE_AND_BACK);
         }
         steerASwitchInWaves();
@@ -156,7 +156,7 @@ class EndToEndTest {
         try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), token, manifest.trust())) {
             Producer producer = client.newProducer(ProducerOptions.DEFAULT);
             Map<String, Ack> acked = new ConcurrentHashMap<>();
-            underLoad(client, acked, "switch --to objects", "switch --to brokers");
+            underLoad(client, acked, "switch --no-guard --to objects", "switch --no-guard --to brokers");
             assertHolds(client.http(), acked, THERE_AND_BACK);
 
             // A writer that has just started does not know the token yet, and must not turn it away for good.
@@ -206,7 +206,7 @@ class EndToEndTest {
             assertThat(manifest.options().objectStores()).isZero();
             Map<String, Ack> acked = new ConcurrentHashMap<>();
             try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
-                underLoad(client, acked, "switch --to objects", "switch --to brokers");
+                underLoad(client, acked, "switch --no-guard --to objects", "switch --no-guard --to brokers");
                 assertHolds(client.http(), acked, THERE_AND_BACK);
             }
         }
@@ -221,7 +221,7 @@ class EndToEndTest {
             Map<String, Ack> acked = new ConcurrentHashMap<>();
             String move = "move-bucket --to " + describe(minio, store);
             try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
-                underLoad(client, acked, "switch --to objects", move, move);
+                underLoad(client, acked, "switch --no-guard --to objects", move, move);
             }
             terminal.succeeds("down");
             Files.move(Path.of(manifest.node("indexer-1").data()), store.resolve("lost-index"));
@@ -277,7 +277,7 @@ class EndToEndTest {
                     "remove writer-1",
                     "remove indexer-1",
                     "remove broker-1",
-                    "switch --to archive",
+                    "switch --no-guard --to archive",
                     "drain brokers --to objects",
                     "remove broker-2",
                     "remove broker-3",

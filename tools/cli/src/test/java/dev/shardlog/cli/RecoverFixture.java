@@ -65,7 +65,7 @@ abstract class RecoverFixture {
      */
     void keepToObjects() throws InterruptedException {
         terminal.succeeds("fallback --exclude brokers");
-        terminal.succeeds("switch --to objects");
+        terminal.succeeds("switch --no-guard --to objects");
         while (!terminal.succeeds("status").contains(": 0 on brokers")) {
             Thread.sleep(POLL);
         }

@@ -7,6 +7,7 @@ import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.cli.common.TextTable;
 import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.PlanList;
 import dev.shardlog.client.api.PlanList.PlanView;
@@ -19,6 +20,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,6 +49,12 @@ public final class SwitchCommand extends CliCommand {
     @Option(names = "--force", description = "Go ahead even if only some writers can use the target, or it is slow.")
     private boolean force;
 
+    /** Saves the guard's soak of 3 s. It is off because a bad target then keeps the shards. Pass it in tests. See journal/containers.md. */
+    @Option(
+            names = "--no-guard",
+            description = "Do not go back if the target refuses writes, and return as soon as all have moved.")
+    private boolean unguarded;
+
     @Option(names = "--json", description = "Print one JSON object per line.")
     private boolean json;
 
@@ -55,11 +63,14 @@ public final class SwitchCommand extends CliCommand {
 
     @Override
     protected void run(PrintWriter out) throws IOException, InterruptedException {
-        SwitchOrder.Pace pace = pacing.pace();
+        SwitchOrder.Pace asked = pacing.pace();
         try (HttpApi api = cluster.connect()) {
             int count = patiently(api::routes, "nothing was ordered").owners().length;
             List<Integer> chosen = ShardSet.parse(shards == null ? "0-" + (count - 1) : shards, count);
             PlanList before = patiently(api::plans, "nothing was ordered");
+            boolean bare = asked == null && !force && !unguarded;
+            Optional<String> objection = bare ? UsualGuard.objection(before, to, () -> health(api)) : Optional.empty();
+            SwitchOrder.Pace pace = bare && objection.isEmpty() ? UsualGuard.PACE : asked;
             if (dryRun) {
                 preview(
                         patiently(
@@ -83,6 +94,7 @@ public final class SwitchCommand extends CliCommand {
                         0,
                         "stored",
                         "Order " + accepted.orderVersion() + " is stored: " + chosen.size() + " shards to " + to + ".");
+                objection.ifPresent(why -> progress.say("warning", "Warning: it has no guard, since " + why + "."));
                 accepted.warnings().forEach(warning -> progress.say("warning", "Warning: " + warning + "."));
             }
             if (pace == null && same.isEmpty()) {
@@ -91,6 +103,12 @@ public final class SwitchCommand extends CliCommand {
                 progress.followWaves(to, chosen);
             }
         }
+    }
+
+    /** A slow answer is a sign of trouble, and must not hold up a back-out. */
+    private static Health.Color health(HttpApi api) {
+        return HttpApi.await(
+                api.healthOrRed().thenApply(Health::status).completeOnTimeout(Health.Color.RED, 1, TimeUnit.SECONDS));
     }
 
     private static String underWay(PlanView plan) {
