@@ -163,6 +163,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [A quarter of the storefront](storefront-quarter.md) | The first speed work in a whole cluster, beside 0.4.0 |
 | [One partition on real machines](one-partition-on-machines.md) | What the network costs, before the full size is tried |
 | [The storefront at full size](full-size.md) | What 720 cores hold, what faults cost there, and where the cores go |
+| [Running in containers](containers.md) | Who says that a cluster is new, probes, handing over, limited tokens, and why erasure waits |
 | [Many changes at once](working-side-by-side.md) | What a shared machine cost |
 
 ## Bugs

@@ -30,7 +30,7 @@ public final class SearchMeter {
     /** Keeps heartbeats small in a large cluster. */
     private static final int SLOWEST_INDEXERS = 4;
 
-    private static final Duration REMEMBERED = Duration.ofMinutes(5);
+    private static final Duration REMEMBERED = Duration.ofSeconds(30);
 
     private record IndexerTiming(long p99Micros, long atNs) {}
 
