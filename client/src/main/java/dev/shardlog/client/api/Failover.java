@@ -122,10 +122,14 @@ final class Failover {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         CompletableFuture<Done> ownEnded = new CompletableFuture<>();
         AtomicBoolean movedOn = new AtomicBoolean();
+        AtomicBoolean retried = new AtomicBoolean();
         IntConsumer moveOn = refusals -> {
             if (!ended.get() && movedOn.compareAndSet(false, true)) {
                 endpoints.demote(endpoint);
                 attempt(call, rest, refusals, ended).whenComplete((body, error) -> {
+                    if (retried.get() && (error == null || Failure.of(error).kind() != Failure.Kind.OVERLOADED)) {
+                        pace.retryHelped();
+                    }
                     if (error == null) {
                         result.complete(body);
                     } else if (Failure.of(error).kind() == Failure.Kind.NOT_FOUND) {
@@ -160,11 +164,7 @@ final class Failover {
                     if (copies != null && failure.kind() == Failure.Kind.UNKNOWN) {
                         copies.inDoubt().set(true);
                     }
-                    boolean futile = call.hedged()
-                            && failure.kind() == Failure.Kind.OVERLOADED
-                            && !pace.allowsRetry(refusalsLeft < MAX_ANSWERED_ATTEMPTS);
                     boolean again = !rest.isEmpty()
-                            && !futile
                             && !isOvertaken(failure)
                             && (error == null
                                     ? failure.isTransient()
@@ -172,7 +172,8 @@ final class Failover {
                                             && refusalsLeft > 1
                                             && rest.getFirst().usable()
                                     : call.repeatable() || failure.kind() != Failure.Kind.UNKNOWN);
-                    if (!again) {
+                    retried.set(again && call.hedged() && failure.kind() == Failure.Kind.OVERLOADED);
+                    if (!again || (retried.get() && !pace.allowsRetry())) {
                         throw failure;
                     }
                     moveOn.accept(error == null ? refusalsLeft - 1 : refusalsLeft);

@@ -16,6 +16,9 @@ final class ReadPace {
     /** Some searches are slow wherever they go, so after a burst only one read in this many is repeated. */
     private static final int READS_PER_HEDGE = 20;
 
+    private static final int READS_PER_VAIN_RETRY = 500;
+    private static final int MOST_RETRY_CREDIT = 256 * READS_PER_VAIN_RETRY;
+
     private static final int BURST = 32;
 
     private long usualNs;
@@ -24,18 +27,24 @@ final class ReadPace {
     private int credit;
 
     /** Spent by reads that a second node refused too. If the whole cluster is overloaded, asking again only adds to that. */
-    private int retryCredit = BURST * READS_PER_HEDGE;
+    private int retryCredit = MOST_RETRY_CREDIT;
 
     synchronized void ended(long tookNs) {
         usualNs += (tookNs - usualNs) / MEMORY;
         credit = Math.min(credit + 1, BURST * READS_PER_HEDGE);
-        retryCredit = Math.min(retryCredit + 1, BURST * READS_PER_HEDGE);
+        retryCredit = Math.min(retryCredit + 1, MOST_RETRY_CREDIT);
     }
 
-    /** @param refusedBefore whether another node had refused this read already */
-    synchronized boolean allowsRetry(boolean refusedBefore) {
-        retryCredit = Math.max(retryCredit - (refusedBefore ? READS_PER_HEDGE : 0), -BURST * READS_PER_HEDGE);
-        return retryCredit > 0;
+    /** Pays for asking another node after a refusal, if it allows that. */
+    synchronized boolean allowsRetry() {
+        boolean allowed = retryCredit >= READS_PER_VAIN_RETRY;
+        retryCredit -= allowed ? READS_PER_VAIN_RETRY : 0;
+        return allowed;
+    }
+
+    /** Pays it back, with enough for retries to grow again where nearly all help. */
+    synchronized void retryHelped() {
+        retryCredit = Math.min(retryCredit + READS_PER_VAIN_RETRY * 5 / 4, MOST_RETRY_CREDIT);
     }
 
     /** Pays for the hedge, if it allows one. */

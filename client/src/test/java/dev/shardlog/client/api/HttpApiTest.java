@@ -184,7 +184,7 @@ class HttpApiTest {
                 assertFails(api.search("things", "{}"), Failure.Kind.OVERLOADED, "no time");
             }
         }
-        assertThat(Stream.of(nodes).mapToInt(node -> node.requests.get()).sum()).isLessThan(1300);
+        assertThat(Stream.of(nodes).mapToInt(node -> node.requests.get()).sum()).isLessThan(2000);
     }
 
     @Test
