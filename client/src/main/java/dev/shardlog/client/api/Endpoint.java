@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -69,6 +70,9 @@ final class Endpoint {
     }
 
     final ReadShare reads = new ReadShare(System.nanoTime());
+
+    /** The reads of the log that it has yet to answer. */
+    final AtomicInteger pages = new AtomicInteger();
 
     private final HttpConnections http;
     private final Address address;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -14,6 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * clients still use all nodes. See journal/query-path.md.
  */
 final class Endpoints {
+    private static final int PAGES_PER_WRITER = 4;
+
     private final List<Endpoint> all;
     private final AtomicInteger turn = new AtomicInteger();
     private volatile List<Endpoint> favourites;
@@ -35,6 +38,20 @@ final class Endpoints {
         Collections.rotate(suspects, -first);
         usable.addAll(suspects);
         return usable;
+    }
+
+    /** In turn, but a writer with room goes first. So a consumer at the tail wakes no indexer's gateway, and one far behind uses all. */
+    List<Endpoint> forLog() {
+        List<Endpoint> order = inTurn();
+        List<Endpoint> writers = order.stream()
+                .filter(node -> !node.reads.isIndexer() && node.pages.get() < PAGES_PER_WRITER && node.usable())
+                .toList();
+        if (!writers.isEmpty()) {
+            Endpoint first = writers.get(ThreadLocalRandom.current().nextInt(writers.size()));
+            order.remove(first);
+            order.addFirst(first);
+        }
+        return order;
     }
 
     /** Those with room first, by favour, and then the least busy. */

@@ -54,6 +54,10 @@ final class Failover {
             return timeout.compareTo(TIMEOUT) > 0;
         }
 
+        boolean readsLog() {
+            return accept.equals(LogPage.MEDIA_TYPE);
+        }
+
         Call as(Copies order) {
             return new Call(method, path, body, accept, timeout, repeatable, hedged, order);
         }
@@ -101,7 +105,8 @@ final class Failover {
     }
 
     private CompletableFuture<byte[]> spread(Call call) {
-        List<Endpoint> order = call.hedged() ? endpoints.forRead() : endpoints.inTurn();
+        List<Endpoint> order =
+                call.hedged() ? endpoints.forRead() : call.readsLog() ? endpoints.forLog() : endpoints.inTurn();
         long startNs = System.nanoTime();
         AtomicBoolean ended = new AtomicBoolean();
         CompletableFuture<byte[]> answer =
@@ -145,6 +150,8 @@ final class Failover {
         long sentNs = System.nanoTime();
         if (call.hedged()) {
             endpoint.reads.begin(sentNs);
+        } else if (call.readsLog()) {
+            endpoint.pages.incrementAndGet();
         }
         endpoint.send(
                         endpoint.request(call.method(), call.path(), headers, call.body()),
@@ -155,6 +162,8 @@ final class Failover {
                 .handle((response, error) -> {
                     if (call.hedged()) {
                         endpoint.reads.end();
+                    } else if (call.readsLog()) {
+                        endpoint.pages.decrementAndGet();
                     }
                     if (error == null && response.status() / 100 == 2) {
                         return result.complete(response.body());

@@ -40,6 +40,10 @@ final class ReadShare {
         gapNs = Math.clamp(gapNs + (avoid.equals(HttpApi.BUSY) ? gapNs : -gapNs) / 64, GAP_NS, BURST_NS);
     }
 
+    synchronized boolean isIndexer() {
+        return isIndexer;
+    }
+
     /** 0 for a writer that has room, 1 for such an indexer, and else the higher the more it has to answer. */
     synchronized int fullness(long nowNs) {
         return unanswered < MOST_UNANSWERED && dueNs - nowNs < BURST_NS ? (isIndexer ? 1 : 0) : 2 + unanswered;

@@ -184,7 +184,7 @@ class HttpApiTest {
                 assertFails(api.search("things", "{}"), Failure.Kind.OVERLOADED, "no time");
             }
         }
-        assertThat(Stream.of(nodes).mapToInt(node -> node.requests.get()).sum()).isLessThan(2000);
+        assertThat(Stream.of(nodes).mapToInt(node -> node.requests.get()).sum()).isLessThan(1500);
     }
 
     @Test
@@ -211,6 +211,19 @@ class HttpApiTest {
             }
         }
         // On a busy machine, a few reads may be hedged.
+        assertThat(nodes[3].requests.get()).isGreaterThan(50);
+    }
+
+    @Test
+    void aConsumerAtTheTailLeavesTheIndexersToo() {
+        Reply gone = refusing(new Failure(Failure.Kind.GONE, "cleaned up"));
+        Reply ofIndexer = new Reply(410, Map.of(HttpApi.AVOID_HEADER, HttpApi.INDEXER), gone.body());
+        Node[] nodes = {new Node(ofIndexer), new Node(ofIndexer), new Node(ofIndexer), new Node(gone)};
+        try (HttpApi api = api(nodes)) {
+            for (int i = 0; i < 100; i++) {
+                assertFails(api.read(0, 0, 1, Duration.ZERO), Failure.Kind.GONE, "cleaned up");
+            }
+        }
         assertThat(nodes[3].requests.get()).isGreaterThan(50);
     }
 
