@@ -124,7 +124,7 @@ public final class ObjectLog {
                     : Stream.concat(losses.problems().stream(), cleaner.problems().stream())
                             .toList();
             Condition own = new Condition(
-                    intake().isStalled() ? STALLED : "", Map.of(BACKLOG_FIGURE, cleaner.backlogBytes()), problems);
+                    intake().isStalled() ? STALLED : "", Map.of(BACKLOG_FIGURE, cleaner.backlogBytes()), problems).with(context.putPace().figures(), List.of());
             presence.report(
                     packer == null
                             ? own

@@ -7,6 +7,8 @@ import java.time.Duration;
  * stated only here and in docs/operating/bill.md.
  */
 public record Bill(double transfer, double requests, double storage) {
+    public static final Bill NONE = new Bill(0, 0, 0);
+
     private static final double MONTH_S = 30 * 86_400;
     private static final double GIB = 1 << 30;
 
@@ -17,10 +19,10 @@ public record Bill(double transfer, double requests, double storage) {
     private static final double PER_GET = 0.0004e-3;
     private static final double PER_GIB_IN_A_BUCKET = 0.023;
     private static final double PER_GIB_ON_A_DISK = 0.08;
-    private static final int COPIES_ON_BROKERS = 3;
+    public static final int COPIES_ON_BROKERS = 3;
 
     /** What blocks take for each byte of documents and names. */
-    private static final double STORED_PER_BYTE = 1.15;
+    public static final double STORED_PER_BYTE = 1.15;
 
     /** A listing counts as a put. */
     public static Bill ofTraffic(double crossedBytesPerS, double putsPerS, double getsPerS) {
@@ -43,6 +45,11 @@ public record Bill(double transfer, double requests, double storage) {
 
     public Bill plus(Bill other) {
         return new Bill(transfer + other.transfer, requests + other.requests, storage + other.storage);
+    }
+
+    /** In whole dollars. */
+    public Bill rounded() {
+        return new Bill(Math.rint(transfer), Math.rint(requests), Math.rint(storage));
     }
 
     public double total() {

@@ -43,7 +43,7 @@ public record Traffic(long writes, long bytes, long refused, long p50Micros, lon
                 .reduce(NONE, Traffic::and);
     }
 
-    private Traffic and(Traffic other) {
+    public Traffic and(Traffic other) {
         return new Traffic(
                 writes + other.writes,
                 bytes + other.bytes,

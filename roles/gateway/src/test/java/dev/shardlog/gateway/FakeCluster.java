@@ -129,10 +129,14 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     void join(String name, Role role) {
+        join(name, role, "z");
+    }
+
+    void join(String name, Role role, String zone) {
         Member known = state.members().get(name);
         long replaces = known == null ? 0 : known.incarnation();
         String backend = role == Role.BROKER ? "brokers" : role == Role.OBJECT_LOG ? "objects" : "";
-        Member member = new Member(name, role, "z", backend, new Address(name, 1), "", replaces + 1, Liveness.UP);
+        Member member = new Member(name, role, zone, backend, new Address(name, 1), "", replaces + 1, Liveness.UP);
         apply(new MemberCommand.Join(member, replaces));
         conditions.put(name, Condition.READY);
     }

@@ -123,7 +123,7 @@ class EndToEndTest {
     private void steerASwitchInWaves() {
         String canary = "switch --to objects --canary 1 --hold --soak 0s";
         assertThat(terminal.succeeds(canary + " --dry-run"))
-                .contains("wave 1: 0, then hold", "passed", "Nothing was ordered");
+                .contains("wave 1: 0, then hold", "passed", "WAIT P50", "A MONTH", "Nothing was ordered");
         assertThat(terminal.succeeds(canary)).contains("holds with 1 of " + SHARDS);
         assertThat(terminal.succeeds(canary)).contains("is this switch", "holds with 1 of " + SHARDS);
         assertThat(terminal.succeeds("status")).contains("1 on objects", "paused");

@@ -1,6 +1,7 @@
 package dev.shardlog.objectlog.service;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.loglet.PutPace;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
@@ -58,6 +59,14 @@ public record ServiceContext(
     /** From this size on, an object is large. */
     public int hurryBytes() {
         return tuning.hurryBytes() * (registry.isThrifty() ? THRIFTY_SLOWDOWN : 1);
+    }
+
+    public PutPace putPace() {
+        int services = Math.max(1, liveServices());
+        return new PutPace(
+                Math.round(1e9 / (double) stretched(tuning.flushGapNs(services))),
+                Math.round(1e9 / (double) stretched(tuning.budgetGapNs(services))),
+                hurryBytes());
     }
 
     private long stretched(long gapNs) {

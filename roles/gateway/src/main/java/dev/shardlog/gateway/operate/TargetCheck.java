@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.Sizes;
 import dev.shardlog.client.api.SwitchOrder.Check;
+import dev.shardlog.client.api.SwitchOrder.Forecast;
 import dev.shardlog.client.api.SwitchOrder.Trial;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.LogArchive;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -59,6 +61,14 @@ public final class TargetCheck {
                         (trials, conditions) -> judge(state, order, lenient, trials, conditions.orElse(Map.of())));
     }
 
+    /** Gives nothing if no writer could use the target, or the nodes' figures cannot be had. */
+    CompletableFuture<Optional<Forecast>> forecast(ClusterState state, OrderCommand.Switch order, Check check) {
+        OptionalLong typical = typicalMicros(check.writers());
+        return typical.isEmpty()
+                ? completedFuture(Optional.empty())
+                : surveyor.conditions().thenApply(heard -> heard.map(conditions -> new Forecaster(state, conditions).of(order, typical.getAsLong())));
+    }
+
     /** Whether each shard stays where it is, or returns to where its last order found it. */
     private static boolean isBackOut(ClusterState state, OrderCommand.Switch order) {
         return order.shards().stream()
@@ -82,20 +92,16 @@ public final class TargetCheck {
         shortfall(state, order, room, conditions).ifPresent(warnings::add);
         (lenient ? warnings : obstacles).addAll(bucketProblems(state, order.to(), conditions));
 
-        long[] appends = trials.stream()
-                .filter(trial -> trial.outcome().equals(Trials.PASSED))
-                .mapToLong(Trial::appendMicros)
-                .sorted()
-                .toArray();
+        OptionalLong typical = typicalMicros(trials);
         for (Trial trial : trials) {
             if (trial.outcome().equals(Trials.FAILED)) {
-                (lenient && appends.length > 0 ? warnings : obstacles)
+                (lenient && typical.isPresent() ? warnings : obstacles)
                         .add(trial.writer() + " cannot use backend '" + order.to() + "': " + trial.reason());
             } else if (trial.outcome().equals(Trials.UNREACHABLE)) {
                 warnings.add(trial.writer() + " does not answer, so it has not tried the target");
             }
         }
-        long typicalMicros = appends.length == 0 ? 0 : appends[(appends.length - 1) / 2];
+        long typicalMicros = typical.orElse(0);
         long guardMillis = requireNonNullElse(order.pacing(), Pacing.AT_ONCE).maxP99Millis();
         String took = "a typical trial append took " + Sizes.ofWait(typicalMicros);
         if (typicalMicros >= TOO_SLOW_MICROS) {
@@ -104,6 +110,15 @@ public final class TargetCheck {
             warnings.add(took + ", which is over the guard's limit");
         }
         return new Check(obstacles.isEmpty() ? null : obstacles.getFirst(), warnings, room.freeBytes(), trials);
+    }
+
+    private static OptionalLong typicalMicros(List<Trial> trials) {
+        long[] appends = trials.stream()
+                .filter(trial -> trial.outcome().equals(Trials.PASSED))
+                .mapToLong(Trial::appendMicros)
+                .sorted()
+                .toArray();
+        return appends.length == 0 ? OptionalLong.empty() : OptionalLong.of(appends[(appends.length - 1) / 2]);
     }
 
     /** A trial append reaches only some of the services, and neither lists, deletes nor reads anything old. */

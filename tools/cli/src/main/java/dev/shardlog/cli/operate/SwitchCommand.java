@@ -8,6 +8,7 @@ import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.cli.common.TextTable;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.Health;
+import dev.shardlog.client.api.Bill;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.PlanList;
 import dev.shardlog.client.api.PlanList.PlanView;
@@ -124,7 +125,7 @@ public final class SwitchCommand extends CliCommand {
         } else {
             printPlan(preview.plan(), out);
             out.println();
-            printCheck(preview.preflight(), out);
+            printCheck(preview.preflight(), preview.forecast(), out);
         }
         if (preview.preflight().obstacle() != null) {
             throw Failure.conflict(
@@ -156,7 +157,28 @@ public final class SwitchCommand extends CliCommand {
         plan.from().forEach((origin, list) -> out.println("  a rollback returns " + list + " to " + origin));
     }
 
-    private void printCheck(SwitchOrder.Check check, PrintWriter out) {
+    private static void printForecast(SwitchOrder.Forecast forecast, PrintWriter out) {
+        TextTable table = new TextTable("ESTIMATE", "WAIT P50", "WAIT P99", "TRANSFER", "REQUESTS", "STORAGE", "A MONTH");
+        addOutlook(table, "before", forecast.before());
+        addOutlook(table, "after", forecast.after());
+        table.print(out);
+        out.println("The bill is the whole log's, at the last second's rate and AWS's list prices, without machines or queries.");
+    }
+
+    private static void addOutlook(TextTable table, String when, SwitchOrder.Outlook outlook) {
+        Bill bill = outlook.monthlyDollars();
+        table.add(when, waitOf(outlook.p50Micros()), waitOf(outlook.p99Micros()), dollars(bill.transfer()), dollars(bill.requests()), dollars(bill.storage()), dollars(bill.total()));
+    }
+
+    private static String waitOf(@Nullable Long micros) {
+        return micros == null ? "unknown" : Sizes.ofWait(micros);
+    }
+
+    private static String dollars(double amount) {
+        return String.format(Locale.ROOT, "$%,.0f", amount);
+    }
+
+    private void printCheck(SwitchOrder.Check check, SwitchOrder.@Nullable Forecast forecast, PrintWriter out) {
         TextTable trials = new TextTable("WRITER", "TRIAL", "APPEND", "");
         check.writers()
                 .forEach(trial -> trials.add(
@@ -166,6 +188,10 @@ public final class SwitchCommand extends CliCommand {
                         trial.reason()));
         if (!check.writers().isEmpty()) {
             trials.print(out);
+            out.println();
+        }
+        if (forecast != null) {
+            printForecast(forecast, out);
             out.println();
         }
         if (check.freeBytes() != null) {

@@ -1,0 +1,35 @@
+package dev.shardlog.loglet;
+
+import dev.shardlog.runtime.Condition;
+import java.util.Map;
+
+/**
+ * How often an object-log service would put the objects that writes wait for. It reports this even while it is idle, so that
+ * a switch can be priced.
+ *
+ * @param smallPerS puts a second while objects are small
+ * @param mostPerS the most puts a second
+ * @param largeBytes the size at which an object leaves early
+ */
+public record PutPace(long smallPerS, long mostPerS, long largeBytes) {
+    private static final String SMALL = "small_puts_per_s";
+    private static final String MOST = "most_puts_per_s";
+    private static final String LARGE = "large_object_bytes";
+
+    /** Each object is put twice, and the first answer counts. */
+    private static final int PUTS_PER_OBJECT = 2;
+
+    public static PutPace of(Condition service) {
+        Map<String, Long> figures = service.figures();
+        return new PutPace(figures.getOrDefault(SMALL, 0L), figures.getOrDefault(MOST, 0L), figures.getOrDefault(LARGE, 1L));
+    }
+
+    public Map<String, Long> figures() {
+        return Map.of(SMALL, smallPerS, MOST, mostPerS, LARGE, largeBytes);
+    }
+
+    public double putsPerS(double writesPerS, double bytesPerS) {
+        double allowed = Math.clamp(PUTS_PER_OBJECT * bytesPerS / (double) largeBytes, (double) smallPerS, (double) mostPerS);
+        return Math.min(PUTS_PER_OBJECT * writesPerS, allowed);
+    }
+}

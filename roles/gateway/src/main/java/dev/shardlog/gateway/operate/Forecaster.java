@@ -1,0 +1,144 @@
+package dev.shardlog.gateway.operate;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.shardlog.client.api.Bill;
+import dev.shardlog.client.api.SwitchOrder.Forecast;
+import dev.shardlog.client.api.SwitchOrder.Outlook;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Economy;
+import dev.shardlog.cluster.LogArchive;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Traffic;
+import dev.shardlog.loglet.PutPace;
+import dev.shardlog.runtime.Condition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates what a switch does to the writes' wait and to the month's bill, at the last second's rates. The shards on one backend
+ * count as equally busy. journal/bill.md holds its sums against measured runs.
+ */
+final class Forecaster {
+    /** What frames and answers add to the log's bytes. */
+    private static final double SENT_PER_BYTE = 1.03;
+
+    /** That of the retail catalog. */
+    private static final double COMPRESSION_RATIO = 2.4;
+
+    private static final double PACK_BYTES = 8 << 20;
+    private static final double WINDOW_OBJECT_BYTES = 16 << 20;
+
+    private final ClusterState state;
+    private final Map<String, Condition> conditions;
+
+    Forecaster(ClusterState state, Map<String, Condition> conditions) {
+        this.state = state;
+        this.conditions = conditions;
+    }
+
+    /** @param trialMicros a typical trial append on the target */
+    Forecast of(OrderCommand.Switch order, long trialMicros) {
+        Bill before = Bill.NONE;
+        Bill after = Bill.NONE;
+        Traffic moving = Traffic.NONE;
+        double writesPerS = 0;
+        double bytesPerS = 0;
+        for (String backend : state.backends().keySet()) {
+            Traffic traffic = Traffic.of(state, conditions, backend);
+            double moved = shareThatMoves(order, backend);
+            double onTarget = backend.equals(order.to()) ? 1 : moved;
+            double writes = (double) traffic.writes();
+            double bytes = (double) traffic.bytes();
+            before = before.plus(bill(backend, writes, bytes));
+            after = after.plus(bill(backend, (1 - onTarget) * writes, (1 - onTarget) * bytes));
+            writesPerS += onTarget * writes;
+            bytesPerS += onTarget * bytes;
+            moving = moved > 0 ? moving.and(traffic) : moving;
+        }
+        after = after.plus(bill(order.to(), writesPerS, bytesPerS));
+        Traffic there = Traffic.of(state, conditions, order.to());
+        return new Forecast(
+                new Outlook(known(moving.p50Micros()), known(moving.p99Micros()), before.rounded()),
+                new Outlook(known(there.p50Micros() > 0 ? there.p50Micros() : trialMicros), known(there.p99Micros()), after.rounded()));
+    }
+
+    private static @Nullable Long known(long micros) {
+        return micros == 0 ? null : micros;
+    }
+
+    private double shareThatMoves(OrderCommand.Switch order, String backend) {
+        return (double) countOn(backend, order.shards()) / (double) Math.max(1, countOn(backend, state.shardNumbers()));
+    }
+
+    private long countOn(String backend, List<Integer> shards) {
+        return shards.stream().filter(shard -> state.shard(shard).target().equals(backend)).count();
+    }
+
+    private Bill bill(String backend, double writesPerS, double bytesPerS) {
+        // A byte comes from its client, and goes once to each zone that has a copy of its partition.
+        return transfer(bytesPerS * (1 + readingZones()) * shareAbroad())
+                .plus(state.backend(backend).servedBy() == Role.BROKER ? ofBrokers(backend, bytesPerS) : ofServices(backend, writesPerS, bytesPerS));
+    }
+
+    private Bill ofBrokers(String backend, double bytesPerS) {
+        Duration kept = Duration.ofMillis(LogArchive.keptMillisOn(state, backend));
+        Bill copies = transfer(bytesPerS * Bill.COPIES_ON_BROKERS * shareAbroad())
+                .plus(Bill.ofStorage(bytesPerS / Bill.STORED_PER_BYTE, kept, Duration.ZERO));
+        return LogArchive.covers(state, backend)
+                ? copies.plus(ofPacks(bytesPerS))
+                : copies;
+    }
+
+    private Bill ofPacks(double bytesPerS) {
+        Duration kept = Duration.ofMillis(state.settings().retentionMillis());
+        return rewrites(bytesPerS / PACK_BYTES).plus(Bill.ofStorage(bytesPerS / Bill.STORED_PER_BYTE, Duration.ZERO, kept));
+    }
+
+    private Bill ofServices(String backend, double writesPerS, double bytesPerS) {
+        List<Member> services = up(Role.OBJECT_LOG).filter(service -> service.backend().equals(backend)).toList();
+        double putsPerS = services.stream()
+                .map(service -> PutPace.of(conditions.getOrDefault(service.name(), Condition.STARTING)))
+                .mapToDouble(pace -> pace.putsPerS(writesPerS / services.size(), bytesPerS / services.size()))
+                .sum();
+        Set<String> served = zonesOf(services.stream());
+        double unserved = up(Role.WRITER).mapToInt(writer -> served.contains(writer.zone()) ? 0 : 1).average().orElse(0);
+        return Bill.ofTraffic(0, putsPerS, 0).plus(rewrites(bytesPerS / WINDOW_OBJECT_BYTES)).plus(ofPacks(bytesPerS)).plus(transfer(bytesPerS * unserved));
+    }
+
+    /** An object that replaces others is put, listed and read back. */
+    private static Bill rewrites(double objectsPerS) {
+        return Bill.ofTraffic(0, 2 * objectsPerS, objectsPerS);
+    }
+
+    private Bill transfer(double bytesPerS) {
+        return Bill.ofTraffic(bytesPerS * SENT_PER_BYTE / (Economy.compresses(state) ? COMPRESSION_RATIO : 1), 0, 0);
+    }
+
+    /** How likely a shard's writer is to be in another zone than some node. */
+    private double shareAbroad() {
+        return 1 - 1.0 / Math.max(1, zonesOf(up(Role.WRITER)).size());
+    }
+
+    private double readingZones() {
+        return state.layout().partitions().stream()
+                .mapToInt(partition -> zonesOf(partition.replicas().stream().map(state.members()::get).filter(Objects::nonNull)).size())
+                .average()
+                .orElse(0);
+    }
+
+    private Stream<Member> up(Role role) {
+        return state.members(role).stream().filter(Member::up);
+    }
+
+    private static Set<String> zonesOf(Stream<Member> members) {
+        return members.map(Member::zone).collect(toSet());
+    }
+}
