@@ -68,7 +68,7 @@ No run met all its checks. The worst shard's p99 across the switch to objects wa
 - **The generator on ZGC.** Its pauses of 29 ms under G1 looked like the collector's fault, but were the sessions': in one session they are 12. At 400,000 writes a second it ran 35 to 76 ms late on ZGC, and 2 to 5 on G1, on about the same CPU. So it is back on G1.
 - **A lower priority for the compiler.** At the lowest, it was the worst run of all, probably because code then stays slow just when cores are short. Ten steps gave no clear gain.
 - **Longer gaps between a writer's messages to brokers,** up to 3 ms while earlier ones wait, saved brokers about a tenth and added about 2 ms to the median write.
-- Acknowledgements on objects jump to 300 to 600 ms about 6 and 12 s after the switch. The cause was not found; the disk is a little slower in those seconds.
+- Acknowledgements on objects jump to 300 to 600 ms about 6 and 12 s after the switch. The cause was [found later](write-tail.md#on-objects).
 - We expected one stall, such as a lock or a full queue. There was none: the tail was the sum of waits for a core.
 
 ## Costs for sizing
@@ -81,5 +81,5 @@ The gateways took 2.1 cores for 2,000 queries and the checker's reads. On three 
 Three runs each, in turn, on a machine that ran nothing else.
 
 - **The log alone, at 400,000 writes a second, was worse in each pair.** Its p99 was 65, 29 and 21 ms on 0.4.0, and 620, 70 and 43 after. The cores waited 159, 92 and 18 s for their host, and then 34, 149 and 16.
-  The cause is not known. The writers' warm-up, the lower inlining and the shared session are the suspects, and none has been tried alone.
+  It was so on a quiet host too. [The writes' tail](write-tail.md) has those runs, and the causes that were found.
 - With many indexers the median query p99 fell from 323 to 182 ms, which still misses its limit of 50. The generator ran late in all of 0.4.0's runs.

@@ -124,7 +124,10 @@ public final class ObjectLog {
                     : Stream.concat(losses.problems().stream(), cleaner.problems().stream())
                             .toList();
             Condition own = new Condition(
-                    intake().isStalled() ? STALLED : "", Map.of(BACKLOG_FIGURE, cleaner.backlogBytes()), problems).with(context.putPace().figures(), List.of());
+                            intake().isStalled() ? STALLED : "",
+                            Map.of(BACKLOG_FIGURE, cleaner.backlogBytes()),
+                            problems)
+                    .with(context.putPace().figures(), List.of());
             presence.report(
                     packer == null
                             ? own

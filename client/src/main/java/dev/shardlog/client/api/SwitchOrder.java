@@ -48,7 +48,10 @@ public record SwitchOrder(
             List<String> warnings) {}
 
     /** The answer with {@code ?dry_run}: the plan that the order would have, the state of its target, and a forecast if that was tried. */
-    public record Preview(PlanList.PlanView plan, Check preflight, @Nullable Forecast forecast) {}
+    public record Preview(
+            PlanList.PlanView plan,
+            Check preflight,
+            @Nullable Forecast forecast) {}
 
     /** An estimate, at the last second's rate of writes. */
     public record Forecast(Outlook before, Outlook after) {}
@@ -57,7 +60,8 @@ public record SwitchOrder(
      * The waits of the order's shards at their writers, which are null where nothing has measured them, and the whole log's bill.
      * On a target that has no writes, the median is that of the trials.
      */
-    public record Outlook(@Nullable Long p50Micros, @Nullable Long p99Micros, Bill monthlyDollars) {}
+    public record Outlook(
+            @Nullable Long p50Micros, @Nullable Long p99Micros, Bill monthlyDollars) {}
 
     /**
      * What a preflight found.

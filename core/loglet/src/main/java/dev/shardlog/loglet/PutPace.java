@@ -21,7 +21,8 @@ public record PutPace(long smallPerS, long mostPerS, long largeBytes) {
 
     public static PutPace of(Condition service) {
         Map<String, Long> figures = service.figures();
-        return new PutPace(figures.getOrDefault(SMALL, 0L), figures.getOrDefault(MOST, 0L), figures.getOrDefault(LARGE, 1L));
+        return new PutPace(
+                figures.getOrDefault(SMALL, 0L), figures.getOrDefault(MOST, 0L), figures.getOrDefault(LARGE, 1L));
     }
 
     public Map<String, Long> figures() {
@@ -29,7 +30,8 @@ public record PutPace(long smallPerS, long mostPerS, long largeBytes) {
     }
 
     public double putsPerS(double writesPerS, double bytesPerS) {
-        double allowed = Math.clamp(PUTS_PER_OBJECT * bytesPerS / (double) largeBytes, (double) smallPerS, (double) mostPerS);
+        double allowed =
+                Math.clamp(PUTS_PER_OBJECT * bytesPerS / (double) largeBytes, (double) smallPerS, (double) mostPerS);
         return Math.min(PUTS_PER_OBJECT * writesPerS, allowed);
     }
 }

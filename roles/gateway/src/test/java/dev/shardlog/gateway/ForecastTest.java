@@ -34,7 +34,10 @@ class ForecastTest {
         served.change(cluster -> {
             cluster.trialMicros = 80_000;
             cluster.apply(new SettingsCommand.Configure(null, Duration.ofDays(3).toMillis()));
-            cluster.state.members(Role.OBJECT_LOG).forEach(service -> cluster.conditions.put(service.name(), new Condition("", new PutPace(50, 150, 1 << 20).figures())));
+            cluster.state
+                    .members(Role.OBJECT_LOG)
+                    .forEach(service -> cluster.conditions.put(
+                            service.name(), new Condition("", new PutPace(50, 150, 1 << 20).figures())));
         });
     }
 
@@ -45,12 +48,16 @@ class ForecastTest {
     }
 
     private Forecast toObjects(String shards) {
-        return served.api.preview(new SwitchOrder("objects", shards, null, null, false)).join().forecast();
+        return served.api
+                .preview(new SwitchOrder("objects", shards, null, null, false))
+                .join()
+                .forecast();
     }
 
     @Test
     void anIdleClusterCostsNothingAndOnlyItsTrialsTellOfWaits() {
-        assertThat(toObjects("0-3")).isEqualTo(new Forecast(new Outlook(null, null, Bill.NONE), new Outlook(80_000L, null, Bill.NONE)));
+        assertThat(toObjects("0-3"))
+                .isEqualTo(new Forecast(new Outlook(null, null, Bill.NONE), new Outlook(80_000L, null, Bill.NONE)));
     }
 
     @Test
@@ -60,9 +67,14 @@ class ForecastTest {
 
         Forecast forecast = toObjects("0-3");
 
-        assertThat(forecast.before()).extracting(Outlook::p50Micros, Outlook::p99Micros).containsExactly(3000L, 9000L);
-        assertThat(forecast.after()).extracting(Outlook::p50Micros, Outlook::p99Micros).containsExactly(110_000L, 190_000L);
-        assertThat(forecast.after().monthlyDollars().requests()).isCloseTo(2 * 20 * DOLLARS_A_MONTH, withinPercentage(1));
+        assertThat(forecast.before())
+                .extracting(Outlook::p50Micros, Outlook::p99Micros)
+                .containsExactly(3000L, 9000L);
+        assertThat(forecast.after())
+                .extracting(Outlook::p50Micros, Outlook::p99Micros)
+                .containsExactly(110_000L, 190_000L);
+        assertThat(forecast.after().monthlyDollars().requests())
+                .isCloseTo(2 * 20 * DOLLARS_A_MONTH, withinPercentage(1));
     }
 
     @Test
@@ -87,7 +99,8 @@ class ForecastTest {
             cluster.join("writer-2", Role.WRITER, "y");
         });
         write("writer-1", "brokers", new Traffic(80_000, BYTES, 0, 3000, 9000, 0));
-        double withNoServiceInOneZone = toObjects("0-3").after().monthlyDollars().transfer();
+        double withNoServiceInOneZone =
+                toObjects("0-3").after().monthlyDollars().transfer();
         served.change(cluster -> cluster.join("object-log-2", Role.OBJECT_LOG, "y"));
 
         Forecast plain = toObjects("0-3");

@@ -67,7 +67,10 @@ final class Forecaster {
         Traffic there = Traffic.of(state, conditions, order.to());
         return new Forecast(
                 new Outlook(known(moving.p50Micros()), known(moving.p99Micros()), before.rounded()),
-                new Outlook(known(there.p50Micros() > 0 ? there.p50Micros() : trialMicros), known(there.p99Micros()), after.rounded()));
+                new Outlook(
+                        known(there.p50Micros() > 0 ? there.p50Micros() : trialMicros),
+                        known(there.p99Micros()),
+                        after.rounded()));
     }
 
     private static @Nullable Long known(long micros) {
@@ -79,38 +82,50 @@ final class Forecaster {
     }
 
     private long countOn(String backend, List<Integer> shards) {
-        return shards.stream().filter(shard -> state.shard(shard).target().equals(backend)).count();
+        return shards.stream()
+                .filter(shard -> state.shard(shard).target().equals(backend))
+                .count();
     }
 
     private Bill bill(String backend, double writesPerS, double bytesPerS) {
         // A byte comes from its client, and goes once to each zone that has a copy of its partition.
         return transfer(bytesPerS * (1 + readingZones()) * shareAbroad())
-                .plus(state.backend(backend).servedBy() == Role.BROKER ? ofBrokers(backend, bytesPerS) : ofServices(backend, writesPerS, bytesPerS));
+                .plus(
+                        state.backend(backend).servedBy() == Role.BROKER
+                                ? ofBrokers(backend, bytesPerS)
+                                : ofServices(backend, writesPerS, bytesPerS));
     }
 
     private Bill ofBrokers(String backend, double bytesPerS) {
         Duration kept = Duration.ofMillis(LogArchive.keptMillisOn(state, backend));
         Bill copies = transfer(bytesPerS * Bill.COPIES_ON_BROKERS * shareAbroad())
                 .plus(Bill.ofStorage(bytesPerS / Bill.STORED_PER_BYTE, kept, Duration.ZERO));
-        return LogArchive.covers(state, backend)
-                ? copies.plus(ofPacks(bytesPerS))
-                : copies;
+        return LogArchive.covers(state, backend) ? copies.plus(ofPacks(bytesPerS)) : copies;
     }
 
     private Bill ofPacks(double bytesPerS) {
         Duration kept = Duration.ofMillis(state.settings().retentionMillis());
-        return rewrites(bytesPerS / PACK_BYTES).plus(Bill.ofStorage(bytesPerS / Bill.STORED_PER_BYTE, Duration.ZERO, kept));
+        return rewrites(bytesPerS / PACK_BYTES)
+                .plus(Bill.ofStorage(bytesPerS / Bill.STORED_PER_BYTE, Duration.ZERO, kept));
     }
 
     private Bill ofServices(String backend, double writesPerS, double bytesPerS) {
-        List<Member> services = up(Role.OBJECT_LOG).filter(service -> service.backend().equals(backend)).toList();
+        List<Member> services = up(Role.OBJECT_LOG)
+                .filter(service -> service.backend().equals(backend))
+                .toList();
         double putsPerS = services.stream()
                 .map(service -> PutPace.of(conditions.getOrDefault(service.name(), Condition.STARTING)))
                 .mapToDouble(pace -> pace.putsPerS(writesPerS / services.size(), bytesPerS / services.size()))
                 .sum();
         Set<String> served = zonesOf(services.stream());
-        double unserved = up(Role.WRITER).mapToInt(writer -> served.contains(writer.zone()) ? 0 : 1).average().orElse(0);
-        return Bill.ofTraffic(0, putsPerS, 0).plus(rewrites(bytesPerS / WINDOW_OBJECT_BYTES)).plus(ofPacks(bytesPerS)).plus(transfer(bytesPerS * unserved));
+        double unserved = up(Role.WRITER)
+                .mapToInt(writer -> served.contains(writer.zone()) ? 0 : 1)
+                .average()
+                .orElse(0);
+        return Bill.ofTraffic(0, putsPerS, 0)
+                .plus(rewrites(bytesPerS / WINDOW_OBJECT_BYTES))
+                .plus(ofPacks(bytesPerS))
+                .plus(transfer(bytesPerS * unserved));
     }
 
     /** An object that replaces others is put, listed and read back. */
@@ -129,7 +144,10 @@ final class Forecaster {
 
     private double readingZones() {
         return state.layout().partitions().stream()
-                .mapToInt(partition -> zonesOf(partition.replicas().stream().map(state.members()::get).filter(Objects::nonNull)).size())
+                .mapToInt(partition -> zonesOf(partition.replicas().stream()
+                                .map(state.members()::get)
+                                .filter(Objects::nonNull))
+                        .size())
                 .average()
                 .orElse(0);
     }

@@ -58,13 +58,15 @@ public final class SwitchEndpoint {
             if (dryRun && same.isPresent()) {
                 return completedFuture(Replies.ok(new SwitchOrder.Preview(
                         PlanEndpoints.view(state, same.get()),
-                        new SwitchOrder.Check(null, List.of(), null, List.of()), null)));
+                        new SwitchOrder.Check(null, List.of(), null, List.of()),
+                        null)));
             }
             if (dryRun) {
                 ClusterState planned = state.apply(command);
                 return targets.run(state, command, force, true)
-                        .thenCompose(check -> targets.forecast(state, command, check).thenApply(forecast -> Replies.ok(new SwitchOrder.Preview(
-                                PlanEndpoints.views(planned).getLast(), check, forecast.orElse(null)))));
+                        .thenCompose(check -> targets.forecast(state, command, check)
+                                .thenApply(forecast -> Replies.ok(new SwitchOrder.Preview(
+                                        PlanEndpoints.views(planned).getLast(), check, forecast.orElse(null)))));
             }
             if (same.isPresent() || command.ifVersion() != state.order().version()) {
                 // It is a repeat, a resend or stale, and none of those changes anything.

@@ -66,7 +66,9 @@ public final class TargetCheck {
         OptionalLong typical = typicalMicros(check.writers());
         return typical.isEmpty()
                 ? completedFuture(Optional.empty())
-                : surveyor.conditions().thenApply(heard -> heard.map(conditions -> new Forecaster(state, conditions).of(order, typical.getAsLong())));
+                : surveyor.conditions()
+                        .thenApply(heard -> heard.map(
+                                conditions -> new Forecaster(state, conditions).of(order, typical.getAsLong())));
     }
 
     /** Whether each shard stays where it is, or returns to where its last order found it. */

@@ -7,8 +7,8 @@ import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.cli.common.TextTable;
 import dev.shardlog.client.api.ApiJson;
-import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.Bill;
+import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.PlanList;
 import dev.shardlog.client.api.PlanList.PlanView;
@@ -158,16 +158,25 @@ public final class SwitchCommand extends CliCommand {
     }
 
     private static void printForecast(SwitchOrder.Forecast forecast, PrintWriter out) {
-        TextTable table = new TextTable("ESTIMATE", "WAIT P50", "WAIT P99", "TRANSFER", "REQUESTS", "STORAGE", "A MONTH");
+        TextTable table =
+                new TextTable("ESTIMATE", "WAIT P50", "WAIT P99", "TRANSFER", "REQUESTS", "STORAGE", "A MONTH");
         addOutlook(table, "before", forecast.before());
         addOutlook(table, "after", forecast.after());
         table.print(out);
-        out.println("The bill is the whole log's, at the last second's rate and AWS's list prices, without machines or queries.");
+        out.println(
+                "The bill is the whole log's, at the last second's rate and AWS's list prices, without machines or queries.");
     }
 
     private static void addOutlook(TextTable table, String when, SwitchOrder.Outlook outlook) {
         Bill bill = outlook.monthlyDollars();
-        table.add(when, waitOf(outlook.p50Micros()), waitOf(outlook.p99Micros()), dollars(bill.transfer()), dollars(bill.requests()), dollars(bill.storage()), dollars(bill.total()));
+        table.add(
+                when,
+                waitOf(outlook.p50Micros()),
+                waitOf(outlook.p99Micros()),
+                dollars(bill.transfer()),
+                dollars(bill.requests()),
+                dollars(bill.storage()),
+                dollars(bill.total()));
     }
 
     private static String waitOf(@Nullable Long micros) {

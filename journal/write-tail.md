@@ -1,0 +1,54 @@
+# The writes' tail, on brokers and on objects
+
+## On brokers
+
+**Problem.** At 400,000 writes a second, with the checker reading everything, the p99 was worse than 0.4.0's in six pairs of six. The machine had 32 cores and ran nothing else. The goal is 12 ms.
+
+| p99, ms | 0.4.0 | The candidate |
+|---|---|---|
+| First set (`6f1855d9`) | 65, 29, 21 | 620, 70, 43 |
+| Second set | 154, 19, 24 | 239, 35, 362 |
+
+We first blamed a busy host. That was wrong: in the second set it was so on a quiet one too, with the generator on time and nothing paced.
+
+**Two causes.** On 16 cores of a machine whose other 16 were busy, 0.4.0 held the load with a p99 of 116 ms, and the candidate collapsed.
+
+- The writers' warm-up never learned that real work had come. It ran on into the load, and its searches stood in the compiler's queue with the code of writes.
+- The floor of the generator's young generation had been lowered from 10% of its heap to 3%. A pause copies the writes in flight, whatever that size is. Once one passes its goal of 10 ms, G1 shrinks the generation, and so pauses more often, which puts more writes in flight.
+
+| One run each, on those 16 cores | p99, ms | The generator's pauses in 30 s | Its time in them |
+|---|---|---|---|
+| Before | 19,071 | 475 | 47% |
+| No long warm-up, under a CPU profiler | 1,140 | 475 | 27% |
+| And a floor of 40%, with 8 collecting threads, under an allocation profiler | 282 | 55 | 4% |
+
+Later the other half was busier, and 0.4.0 had 287 ms beside a traced candidate's 465. So those cores can show a collapse, and nothing finer.
+
+**On 32 cores,** in turn. `878fcdb1` ends the warm-up at the first write, and has the larger generation.
+
+| | p99, ms | p50, ms | Nodes' cores |
+|---|---|---|---|
+| 0.4.0 | 16, 16, 22 | 7.3, 6.7, 7.0 | 6.9, 6.4, 6.8 |
+| **Both changes** | 24, 30, 22 | 7.9, 8.5, 7.6 | 6.9, 7.0, 6.8 |
+| Both, with the JVM's own inlining and traps | 22, 18, 22 | 8.9, 7.7, 7.8 | 7.3, 7.3, 7.2 |
+| The warm-up's alone | 32, 17, 21 | 9.5, 7.0, 7.5 | 7.1, 6.5, 6.7 |
+
+None of the nine runs had a p99 in the hundreds, as three of six had before. Here the generator's pauses stayed near 6 ms, so G1 chose a large generation by itself, and the floor gained nothing.
+What the shorter warm-up costs a new cluster's first searches was not measured.
+
+## On objects
+
+**Problem.** Acknowledgements jumped to 300 to 600 ms about 6 and 12 s after a switch. We had suspected cold services, and snapshots.
+
+**Cause.** A [window](object-windows.md) closes after 6 s. A switch reaches all services at once, so all closed theirs together, and each put four objects of up to 16 MiB at a time and read them back.
+
+**Change** (`e6c2432e`). A window's objects leave one by one, over half of the time that it took to fill. A service's first window after a pause is shorter by up to 3 s, which its incarnation decides. The two were not measured apart.
+
+100,000 retail writes a second, three services, one store and no indexers, on the 16 cores, in turn. Times are in ms.
+
+| From 3 s after the switch | p99 | Worst second's p99 |
+|---|---|---|
+| Before | 361 | 495 |
+| **After** | 230 | 279 |
+
+Services still have no warm-up but the [lead-in](lead-in.md), and snapshots still share the stores. Nothing was run at full size.
