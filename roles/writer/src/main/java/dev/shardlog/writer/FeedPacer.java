@@ -113,7 +113,6 @@ final class FeedPacer {
         }
     }
 
-    /** The last check of an entry. One that passes counts as logged. */
     boolean admits(OwnedShard shard, Entry entry) {
         ShardLog log = shard.writableLog();
         if (log != null && !pollsSoon && shard.pace.isSurprisedBy(log.tail())) {
@@ -126,8 +125,12 @@ final class FeedPacer {
                 || !log.isNew(entry)
                 || (!feeds.isFromFeed(entry) && shard.pace.takeFromReserve(entry.count()));
         pacedEntries += admitted ? 0 : 1;
+        return admitted;
+    }
+
+    void noteLogged(OwnedShard shard, Entry entry) {
         SurgeQueue surge = shard.surge;
-        if (admitted && surge != null && (!surging || log == null || log.isNew(entry))) {
+        if (surge != null) {
             long load = entry.size() + (long) SurgeLimit.WRITE_BYTES * entry.count();
             surge.limit.take(load, surging && feeds.isFromFeed(entry), awakeNs);
             if (!surging && surge.limit.isLimiting()) {
@@ -135,7 +138,6 @@ final class FeedPacer {
                 pollNow();
             }
         }
-        return admitted;
     }
 
     private void pollNow() {

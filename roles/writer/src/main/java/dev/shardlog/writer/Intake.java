@@ -72,7 +72,7 @@ final class Intake {
                 holdBack(shard, entry, basis, reply, place);
             } else {
                 reply.measure(place, entry, shard.meter);
-                shard.offer(entry, basis, reply, place, refusalOf(shard, entry, true));
+                offer(shard, entry, basis, reply, place, true);
             }
         }
         return reply.last();
@@ -85,9 +85,17 @@ final class Intake {
                 reply.refuse(place, Verdict.MOVED);
             } else if (!reply.isFinished()) {
                 budget.recountIfShort();
-                shard.offer(kept, basis, reply, place, refusalOf(shard, kept, hasTurn));
+                offer(shard, kept, basis, reply, place, hasTurn);
             }
         });
+    }
+
+    private void offer(OwnedShard shard, Entry entry, AliasFence.Basis basis, Reply reply, int place, boolean hasTurn) {
+        long next = shard.next();
+        shard.offer(entry, basis, reply, place, refusalOf(shard, entry, hasTurn));
+        if (shard.next() > next) {
+            pacer.noteLogged(shard, entry);
+        }
     }
 
     private @Nullable Verdict refusalOf(OwnedShard shard, Entry entry, boolean hasTurn) {

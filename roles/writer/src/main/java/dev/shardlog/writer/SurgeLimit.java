@@ -19,11 +19,13 @@ final class SurgeLimit {
 
     private static final int LEARNING_SECONDS = 5;
     private static final double RECENT_S = 1;
-    private static final double USUAL_FADES_S = 3;
+    private static final double USUAL_FADES_S = 10;
     private static final double LONGEST_SILENCE_S = 30;
 
-    /** After a load has stood still for this long, its senders have a backlog, which is no surge. */
-    private static final double STALL_S = 1;
+    /** A heavy load that falls to this share has ended, or its senders gather a backlog, which is no surge. */
+    private static final double STALLED_SHARE = 0.5;
+
+    private static final double HEAVY_RATE = 1 << 20;
 
     /** These three are in terms of the usual load. */
     private static final double FIRST_FACTOR = 1.5;
@@ -70,6 +72,7 @@ final class SurgeLimit {
     private double throttle = 1;
 
     private double taken;
+    private double takenSinceNeeded;
     private double recentRate;
     private double usualRate;
     private double recentDelayS;
@@ -104,6 +107,7 @@ final class SurgeLimit {
     void take(long load, boolean fromFeed, long nowNs) {
         refill(nowNs);
         taken += (double) load;
+        takenSinceNeeded += (double) load;
         takenNs = nowNs;
         if (activeSeconds >= LEARNING_SECONDS && (fromFeed || !limiting)) {
             tokens -= (double) load;
@@ -112,6 +116,7 @@ final class SurgeLimit {
             limiting = true;
             rate = firstRate();
             throttle = 1;
+            takenSinceNeeded = 0;
             neededNs = nowNs;
             aboveFloorNs = nowNs;
             heardNs = nowNs;
@@ -121,6 +126,7 @@ final class SurgeLimit {
     /** Hears how long an entry has waited for room, whether it got any or not. */
     void waited(long waitNs, long nowNs) {
         if (seconds(waitNs) > NOTABLE_WAIT_S) {
+            takenSinceNeeded = 0;
             neededNs = nowNs;
         }
     }
@@ -171,13 +177,15 @@ final class SurgeLimit {
         boolean unguided = limiting && seconds(takenNs - heardNs) > UNGUIDED_S;
         boolean ends = unguided || (limiting && seconds(nowNs - neededNs) > CALM_S);
         limiting &= !ends;
-        double silenceS = seconds(nowNs - takenNs);
+        if (ends) {
+            recentRate = takenSinceNeeded / CALM_S;
+        }
         if (limiting) {
             usualRate *= ownedShare / share;
         } else if (unguided
                 || ownedShare > share
-                || silenceS > LONGEST_SILENCE_S
-                || (silenceS > STALL_S && usualRate * STALL_S > share * FREE_BURST / 4)) {
+                || seconds(nowNs - takenNs) > LONGEST_SILENCE_S
+                || (recentRate < STALLED_SHARE * usualRate && usualRate > share * HEAVY_RATE)) {
             activeSeconds = 0;
             recentRate = 0;
             usualRate = 0;

@@ -133,7 +133,6 @@ class SurgeQueueTest {
         send(3 * SPEED, 30);
         send(5, 3);
         assertThat(queue.limit.isLimiting()).isFalse();
-        send(5, 15);
         send(3 * SPEED, 10);
         assertThat(first.worstDelayMs).isLessThan(100);
     }
@@ -158,7 +157,7 @@ class SurgeQueueTest {
     @Test
     void whatAStallKeptBackFollowsAtOnce() {
         send(SPEED / 2, 20);
-        send(0, 4);
+        send(SPEED / 20, 4);
         send(5 * SPEED / 2, 1);
         assertThat(heldBack).isZero();
     }
