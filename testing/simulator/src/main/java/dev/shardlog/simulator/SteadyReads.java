@@ -4,6 +4,7 @@ import dev.shardlog.cluster.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Gets and searches through every writer and indexer, while a counter in some documents rises. Each answer must be quick, and
@@ -40,6 +41,15 @@ final class SteadyReads {
         for (int id = 0; id < DOCUMENTS; id++) {
             raise(id);
         }
+    }
+
+    /** Only reads, through the nodes that a load balancer would choose at the time. */
+    void startThrough(Predicate<String> inService) {
+        http.node.every(
+                PERIOD,
+                () -> cluster.names(Role.WRITER, Role.INDEXER).stream()
+                        .filter(name -> running && inService.test(name))
+                        .forEach(this::read));
     }
 
     private void raise(int id) {

@@ -64,7 +64,7 @@ final class OrderlyStopTest {
 
         assertThat(handOver(scene, "writer-2")).isFalse();
 
-        assertThat(scene.world.nowNs()).isEqualTo(beforeNs);
+        assertThat(Duration.ofNanos(scene.world.nowNs() - beforeNs)).isLessThan(Timings.DEFAULT.heartbeat());
         scene.runMillis(10_000);
         assertThat(scene.cluster.state().shards()).extracting(Shard::owner).containsOnly("writer-2");
     }

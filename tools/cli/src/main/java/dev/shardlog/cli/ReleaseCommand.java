@@ -7,7 +7,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine.Command;
 
-@Command(name = "release", description = "Build this checkout's release archive, which needs only a JDK.")
+@Command(name = "release", description = "Build this checkout's release archive, which needs only a JRE.")
 final class ReleaseCommand extends CliCommand {
     @Override
     protected void run(PrintWriter out) throws IOException, InterruptedException {

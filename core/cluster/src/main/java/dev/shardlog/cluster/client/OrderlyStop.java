@@ -36,7 +36,8 @@ public final class OrderlyStop {
     /** Gives whether all work has moved. It never fails, and does not wait if nobody could take the work. Call it on the loop. */
     public static CompletableFuture<Boolean> handOver(Loop loop, Metadata metadata, String name) {
         OrderlyStop stop = new OrderlyStop(loop, metadata, name);
-        stop.step();
+        // In a rollout the heir has only just joined, which this node may not have heard yet.
+        loop.after(loop.within(loop.timings().nodeSilence(), "the metadata", metadata.syncNodes()), stop::step);
         return stop.ended;
     }
 
