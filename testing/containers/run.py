@@ -99,6 +99,10 @@ class Trial:
         assert "is not new" in said, said
         if self.options.roll:
             self.change_under_load(tls, known)
+        else:
+            broker = next(pod for pod in self.namespace.pods if "broker" in pod.name)
+            self.roll([broker])
+            assert "told to stop" in (broker.root / "log").read_text()
 
     def change_under_load(self, old_tls: dict[str, str], old: dict) -> None:
         new_tls, new = self.new_credentials("second")

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.Health;
 import dev.shardlog.gateway.http.RequestTarget;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +128,19 @@ class RoutingTest {
                             .headers()
                             .firstValue("X-Opaque-Id"))
                     .contains("page-7");
+        }
+    }
+
+    @Test
+    void anOddIdIsReturnedOrRefusedAndStopsNoNode() throws IOException {
+        for (String id : List.of("", "\r\n folded", "a\r\n\tb", "a\rb", "a\1", "\177", "caf\351", "a".repeat(15_000))) {
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), served.url.getPort())) {
+                socket.getOutputStream()
+                        .write(("GET /a HTTP/1.1\r\nConnection: close\r\nX-Opaque-Id:" + id + "\r\n\r\n")
+                                .getBytes(UTF_8));
+                assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                        .startsWith("HTTP/1.1 40");
+            }
         }
     }
 }
