@@ -21,6 +21,8 @@ spec:
   replicas: {{ $spec.replicas }}
   # A pod may need its peers to become ready. Updates still go one pod at a time.
   podManagementPolicy: Parallel
+  # The cluster's DNS and clients' JVMs may each remember a pod's old address for 30 s.
+  minReadySeconds: {{ $spec.minReadySeconds }}
   selector:
     matchLabels: {{ $labels }}
   template:

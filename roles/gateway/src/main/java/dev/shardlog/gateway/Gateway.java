@@ -97,7 +97,7 @@ public final class Gateway implements HttpServer.Handler {
     private final TokenBook tokens;
     private final Offload offload;
     private final Metrics metrics;
-    private final RequestLog log;
+    private RequestLog log;
     private final SearchMeter meter;
     private final FullDisks fullDisks;
     private final Console console = new Console();
@@ -145,7 +145,7 @@ public final class Gateway implements HttpServer.Handler {
         this.metadata = metadata;
         this.tokens = new TokenBook(isClusterToken, metadata);
         this.offload = new Offload(loop);
-        this.log = new RequestLog(loop);
+        this.log = RequestLog.silent(loop);
         this.gzip = new Gzip(offload, LIMITS);
         this.routes = new RouteTable(offload, gzip);
         this.arrivals = new Arrivals(loop, metadata);
@@ -257,6 +257,11 @@ public final class Gateway implements HttpServer.Handler {
     /** For the node's heartbeats. Any thread may call. */
     public Map<String, Long> figures() {
         return meter.figures();
+    }
+
+    /** Logs slow and refused requests from now on, which the gateway of a warm-up should not. Call it on the loop. */
+    public void logRequests() {
+        log = new RequestLog(loop);
     }
 
     /** Each method and path, such as {@code PUT /{index}}. */

@@ -25,6 +25,7 @@ import dev.shardlog.cli.operate.SwitchCommand;
 import dev.shardlog.cli.operate.TokenCommand;
 import dev.shardlog.cli.operate.WaitCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.node.NodeMain;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Printable;
 import java.io.IOException;
@@ -88,6 +89,7 @@ public final class Shardlog {
     private Shardlog() {}
 
     public static void main(String[] words) {
+        NodeMain.shortenDnsCache();
         System.exit(commandLine().execute(words));
     }
 

@@ -36,9 +36,7 @@ public final class NodeMain {
     /** Never returns. A role, if one is given, must be that of the file. */
     public static void run(@Nullable String role, Path file) {
         Thread.setDefaultUncaughtExceptionHandler((thread, error) -> halt(error));
-        // A node that comes back at another address keeps its name, and the JVM would remember the old one for 30 s.
-        Security.setProperty("networkaddress.cache.ttl", "1");
-        Security.setProperty("networkaddress.cache.negative.ttl", "1");
+        shortenDnsCache();
         String log = System.getProperty(LOG_FILE);
         if (log != null) {
             new LogLimit(Path.of(log), LogLimit.NODE_BYTES).start();
@@ -59,6 +57,12 @@ public final class NodeMain {
         } catch (IOException | InterruptedException | RuntimeException failed) {
             halt(failed);
         }
+    }
+
+    /** A node that comes back at another address keeps its name, and the JVM would remember the old one for 30 s. */
+    public static void shortenDnsCache() {
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
     }
 
     private static void stopOnSignal(Node node, Path file) {

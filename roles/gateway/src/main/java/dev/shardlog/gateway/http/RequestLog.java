@@ -67,6 +67,10 @@ public final class RequestLog {
         this.lines = lines;
     }
 
+    public static RequestLog silent(Loop loop) {
+        return new RequestLog(loop, line -> {});
+    }
+
     public static Reply withOpaqueId(Reply reply, HttpHeaders asked) {
         String id = asked.get(OPAQUE_ID);
         return id == null ? reply : Replies.withHeader(reply, OPAQUE_ID, id);

@@ -21,6 +21,7 @@ final class GatewayPart {
                 node.config().name(),
                 node.credentials()::isClusterToken,
                 heap));
+        host.loop().execute(gateway::logRequests);
         node.reportFigures(gateway::figures);
         warmUp.loadCode();
         node.serveHttp(host, Gateway.LIMITS.countedIn(heap), gateway);
