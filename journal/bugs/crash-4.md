@@ -108,7 +108,9 @@ less strict than that sum, so it stays, as `IndexerMemoryTest.anIndexersLimitsAd
 - **Seen.** A join under heavy updates still overfills the old generation of 256 MB at times, and is slow. Segments' read buffers are in no budget. The one death was not reproduced.
 - **In a test.** `everyKindOfLoadAtOnceFitsTheHeapAndGetsDone` passes by its seed. With six seeds it held 124 to 136% of the pool, against its limit of 125%, so any change of the order of events can fail it.
   At the peak, fields are over their share (10.8 to 12.9 MB of 10.6) and a compaction takes 4.5 MB, while the pool has 14.3. Three changes were tried on eight or ten seeds and taken out: keeping a merge's room free and
-  waiting for its inputs to close (119 to 136%), no optional merges while fields are over (124 to 134%), and the room and that rule together (122 to 131%). Two runs then set the shop's index aside. Only a smaller budget for fields would bound it.
+  waiting for its inputs to close (119 to 136%), no optional merges while fields are over (124 to 134%), and the room and that rule together (122 to 131%). Two runs then set the shop's index aside.
+  A second attempt fared no better, and none of it was kept. Keeping a merge's room, with changes making way for a wide batch, gave 120 to 128% on 12 seeds. Having wide merges wait until they fit, too, gave 111 to 134% on 20, with up to 96 segments.
+  We had guessed that a smaller budget for fields would bound it, but 8% less gave 115 to 137%. Fields pass their share by a fifth before a compaction, which then takes its full room beside the others' floors.
 - **Seen once.** Mappings that come after the fields are counted in full only at the next start. So with 126,000 such fields in 256 MB, 6 of 42 indexes were set aside after a restart with the same heap. That is the budget as meant, but late.
   Test: `FieldMemoryTest.aRestartWithTheSameHeapSetsNothingMoreAside`. Letting the files open regardless would keep the heap overdrawn.
 - **In a test.** After an upgrade from 0.2.0, a replica that differs from the snapshot opens its files beside it, and their fields are not counted: `UpgradeTest.filesThatAreComparedWithTheSnapshotCountTheirFields`.

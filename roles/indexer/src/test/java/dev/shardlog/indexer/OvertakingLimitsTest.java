@@ -35,17 +35,21 @@ class OvertakingLimitsTest {
     }
 
     private Applier.Progress apply(boolean overtaking, LogSource.Slice slice) throws IOException {
-        return applier.overtaking(overtaking).apply(rig.state, List.of(new Applier.Work(0, slice, Long.MAX_VALUE)), !overtaking);
+        return applier.overtaking(overtaking)
+                .apply(rig.state, List.of(new Applier.Work(0, slice, Long.MAX_VALUE)), !overtaking);
     }
 
     private static LogSource.Slice sliceOf(List<Write> writes) {
-        return new LogSource.Slice(writes.size(), () -> IntStream.range(0, writes.size())
-                .mapToObj(position -> new LogRecord(position, 0, writes.get(position)))
-                .toList());
+        return new LogSource.Slice(
+                writes.size(),
+                () -> IntStream.range(0, writes.size())
+                        .mapToObj(position -> new LogRecord(position, 0, writes.get(position)))
+                        .toList());
     }
 
     private void overtakeAndCatchUp(List<Write> writes) throws IOException {
-        assertThat(apply(true, sliceOf(writes)).standing().frontier().applied()[0]).isGreaterThan(1);
+        assertThat(apply(true, sliceOf(writes)).standing().frontier().applied()[0])
+                .isGreaterThan(1);
         rig.commit(apply(false, sliceOf(writes)).proposal());
         assertThat(apply(false, sliceOf(writes)).positions()).containsExactly(writes.size());
     }

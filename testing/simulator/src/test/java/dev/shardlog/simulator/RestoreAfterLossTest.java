@@ -21,6 +21,8 @@ class RestoreAfterLossTest {
     private final JobScene scene = new JobScene(1, Duration.ofDays(2));
 
     RestoreAfterLossTest() {
+        // The bucket's copy of the brokers' log would leave nothing lost.
+        scene.ask("PUT /_log/settings", "{'archive':'off'}");
         scene.feedFor("shop", 2);
         scene.ask("PUT /_log/settings", "{'partitions':'2'}");
         awaitPartitions(2);
