@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.runtime.Request;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
@@ -34,6 +35,7 @@ final class GroupSearch {
     private final AtomicBoolean timedOut;
     private List<Part> parts = List.of();
     private IndexerMessages.@Nullable Drafts drafts;
+    private Runnable hurry = () -> {};
 
     /** What {@link #parts} count as in the caller's memory. */
     private long bytes;
@@ -59,7 +61,22 @@ final class GroupSearch {
     }
 
     private <R> CompletableFuture<R> ask(ReplicaSelector.Question<R> question) {
-        return selector.inOrder(state.layout(), group.replicas(), question);
+        return selector.inOrder(state.layout(), group.replicas(), new ReplicaSelector.Question<>() {
+            @Override
+            public Request<R> ask(boolean again) {
+                return question.ask(again);
+            }
+
+            @Override
+            public void whenOverdue(Runnable itsHurry) {
+                hurry = itsHurry;
+            }
+        });
+    }
+
+    /** Asks another replica too, unless its last message has been answered. */
+    void hurry() {
+        hurry.run();
     }
 
     CompletableFuture<Statistics> survey(Search search) {

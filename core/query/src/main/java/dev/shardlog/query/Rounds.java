@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.runtime.Loop;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -42,6 +43,11 @@ final class Rounds {
     /** The last hits of a draft serve only to show that no other comes near the cut. */
     private static final int SPARE_HITS = 2;
 
+    private final Loop loop;
+
+    /** A caller with a preference wants the same replicas each time. */
+    private final boolean hurries;
+
     private final Search search;
     private final Search brief;
 
@@ -55,11 +61,14 @@ final class Rounds {
 
     /** @param groups each with its replicas in the order to ask them. All rounds keep to it, and so find caches warm */
     Rounds(
+            Loop loop,
             ClusterState state,
             ReplicaSelector selector,
             List<Scatter.Group> groups,
             Search search,
             Scatter.Caller caller) {
+        this.loop = loop;
+        this.hurries = caller.parameters().preference().isEmpty();
         this.search = search;
         this.late = isLate(search);
         this.brief = briefOf(search, groups.size(), false);
@@ -109,7 +118,7 @@ final class Rounds {
         if (groups.size() == 1 || !search.needsStatistics()) {
             return find(groups, search.aggregations());
         }
-        return Futures.all(groups.stream().map(group -> group.survey(search)).toList())
+        return new FanOut(loop, groups, hurries).ask(group -> group.survey(search))
                 .thenCompose(counts -> {
                     statistics = Statistics.sum(counts);
                     return find(groups, search.aggregations());
@@ -126,7 +135,7 @@ final class Rounds {
             return run();
         }
         Search draft = briefOf(search, groups.size(), true);
-        return Futures.all(groups.stream().map(group -> group.draft(draft)).toList())
+        return new FanOut(loop, groups, hurries).ask(group -> group.draft(draft))
                 .thenCompose(counts -> settle(draft, Statistics.sum(counts), history))
                 // A draft's spare hits alone may have passed the limit.
                 .exceptionallyCompose(error -> !drafted && Failure.of(error).kind() == Failure.Kind.TOO_LARGE
@@ -177,12 +186,8 @@ final class Rounds {
     private CompletableFuture<Rounds> find(List<GroupSearch> asked, List<Aggregation> aggregations) {
         Search whole = search.withAggregations(aggregations);
         Search first = brief.withAggregations(aggregations);
-        List<CompletableFuture<Done>> answers = new ArrayList<>(asked.size());
-        for (GroupSearch group : asked) {
-            fetches.put(group, new FetchPhase(group, whole, first, OptionalDouble.empty(), statistics));
-            answers.add(group.find(first, statistics));
-        }
-        return Futures.all(answers).thenCompose(found -> complete());
+        asked.forEach(group -> fetches.put(group, new FetchPhase(group, whole, first, OptionalDouble.empty(), statistics)));
+        return new FanOut(loop, asked, hurries).ask(group -> group.find(first, statistics)).thenCompose(found -> complete());
     }
 
     /** Documents may change between rounds and let other hits in, so it judges again until nothing is lacking. */

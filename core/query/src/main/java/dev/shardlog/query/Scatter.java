@@ -94,7 +94,7 @@ final class Scatter {
     CompletableFuture<Rounds> search(ClusterState state, Search search, Caller caller) {
         ReplicaSelector selector = selectorOf(caller.parameters().token());
         if (caller.pin() != null) {
-            return new Rounds(state, selector, caller.pin().groups(), search, caller).run();
+            return new Rounds(access.loop, state, selector, caller.pin().groups(), search, caller).run();
         }
         String preference = caller.parameters().preference();
         List<Group> chosen = new ArrayList<>();
@@ -106,7 +106,7 @@ final class Scatter {
                             : selector.byTurn(group.replicas(), preference.hashCode()),
                     group.targets()));
         }
-        return new Rounds(state, selector, chosen, search, caller).run(historyOf(search));
+        return new Rounds(access.loop, state, selector, chosen, search, caller).run(historyOf(search));
     }
 
     private DraftHistory historyOf(Search search) {

@@ -43,10 +43,15 @@ public final class Hedge<P> {
         default boolean isBusy(P peer) {
             return false;
         }
+
+        /** Takes what to run if the caller learns, sooner than the usual delay would show it, that the answer is overdue. */
+        default void whenOverdue(Runnable hurry) {}
     }
 
     /** Covers the requests that are under way at the moment when a peer stops. */
     private static final int BURST = 32;
+
+    private static final int HURRIED_BURST = 4;
 
     /** About how many recent answers the usual time covers. */
     private static final int MEMORY = 32;
@@ -103,9 +108,28 @@ public final class Hedge<P> {
                 giveUp();
             } else {
                 debts.computeIfPresent(order.getFirst(), (peer, debt) -> debt == 1 ? null : debt - 1);
+                attempt.whenOverdue(this::hurry);
                 askNext();
             }
             return result;
+        }
+
+        /** It pays double, and leaves most of the burst for a peer that stops. */
+        private void hurry() {
+            int cost = 2 * policy.requestsPerHedge();
+            if (asked == 1 && order.size() > 1 && !result.isDone() && debts.getOrDefault(order.getFirst(), 0) < HURRIED_BURST * cost) {
+                P next = bestUnasked();
+                if (!attempt.isBusy(next) && health.trusts(next)) {
+                    debts.merge(order.getFirst(), cost, Integer::sum);
+                    askNext();
+                }
+            }
+        }
+
+        private P bestUnasked() {
+            order.subList(asked, order.size())
+                    .sort(Comparator.comparing(peer -> attempt.isBusy(peer) || !health.trusts(peer)));
+            return order.get(asked);
         }
 
         private void askNext() {
@@ -127,9 +151,7 @@ public final class Hedge<P> {
         /** Leaving a peer that has become suspect for a trusted one is free. */
         private void hedge(long askedNs, Duration delay) {
             int cost = policy.requestsPerHedge();
-            order.subList(asked, order.size())
-                    .sort(Comparator.comparing(peer -> attempt.isBusy(peer) || !health.trusts(peer)));
-            P next = order.get(asked);
+            P next = bestUnasked();
             boolean busy = attempt.isBusy(next);
             if (cost == 1
                     || loop.hasElapsed(

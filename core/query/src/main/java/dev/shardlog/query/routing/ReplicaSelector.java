@@ -59,6 +59,9 @@ public final class ReplicaSelector {
     /** Makes the request; {@code again} is true once this replica has refused it, and the others have too or are long silent. */
     public interface Question<R> {
         Request<R> ask(boolean again);
+
+        /** See {@link Hedge.Attempt#whenOverdue}. */
+        default void whenOverdue(Runnable hurry) {}
     }
 
     /** @param cost in the units of a backlog */
@@ -208,6 +211,11 @@ public final class ReplicaSelector {
             long nowNs = loop.nowNs();
             ReplicaLoad load = loadOf(name);
             return load.backlog(nowNs) > 1 || (load.unanswered() > 0 && 2 * load.slownessNs(nowNs) > nowNs - startNs);
+        }
+
+        @Override
+        public void whenOverdue(Runnable hurry) {
+            question.whenOverdue(hurry);
         }
 
         private boolean isUp(String name) {
