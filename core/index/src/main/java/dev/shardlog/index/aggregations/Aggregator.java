@@ -147,12 +147,14 @@ public final class Aggregator {
     }
 
     void read(FieldReader values, Matches.Run run, Window scratch, IOConsumer<Entries> batches) throws IOException {
-        run.list(scratch, (docs, count) -> {
-            budget.spend(count);
-            values.read(docs, count, batch -> {
-                budget.spend(batch.size);
-                batches.accept(batch);
-            });
+        run.list(scratch, (docs, count) -> read(values, docs, count, batches));
+    }
+
+    void read(FieldReader values, int[] docs, int count, IOConsumer<Entries> batches) throws IOException {
+        budget.spend(count);
+        values.read(docs, count, batch -> {
+            budget.spend(batch.size);
+            batches.accept(batch);
         });
     }
 

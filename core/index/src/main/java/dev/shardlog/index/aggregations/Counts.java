@@ -1,5 +1,6 @@
 package dev.shardlog.index.aggregations;
 
+import org.apache.lucene.util.IORunnable;
 import static dev.shardlog.index.aggregations.Shortcut.FIRST;
 import static dev.shardlog.index.aggregations.Shortcut.NONE;
 import static dev.shardlog.index.aggregations.Shortcut.UNKNOWN;
@@ -48,6 +49,9 @@ final class Counts {
     /** With the documents that a shortcut has found in no bucket. */
     private long sum;
 
+    /** What each document adds: 1, or -1 while it is {@link #subtracting}. */
+    private int step = 1;
+
     Counts(Grouping grouping, long documents, Budget budget) {
         this.grouping = grouping;
         this.budget = budget;
@@ -60,7 +64,38 @@ final class Counts {
         for (int i = 0, size = grouped.size; i < size; i++) {
             addOne(counts, FIRST + (int) buckets[i]);
         }
-        sum += grouped.size;
+        sum += (long) step * grouped.size;
+    }
+
+    void add(KeptCounts kept) {
+        int[] entries = kept.entries();
+        byte[] counts = withRoom();
+        for (int i = 0; i < entries.length; i++) {
+            i = sparse ? i : addUntilCarry(counts, entries, i);
+            if (i < entries.length) {
+                addMany(KeptCounts.codeOf(entries[i]), KeptCounts.countOf(entries[i]));
+            }
+        }
+        sum += kept.sum();
+    }
+
+    private static int addUntilCarry(byte[] counts, int[] entries, int from) {
+        for (int i = from; i < entries.length; i++) {
+            int code = KeptCounts.codeOf(entries[i]);
+            int count = Byte.toUnsignedInt(counts[code]) + KeptCounts.countOf(entries[i]);
+            if (count >= CARRY) {
+                return i;
+            }
+            counts[code] = (byte) count;
+        }
+        return entries.length;
+    }
+
+    /** The documents that are added meanwhile are taken out. They must have been counted. */
+    void subtracting(IORunnable adding) throws IOException {
+        step = -1;
+        adding.run();
+        step = 1;
     }
 
     /** Counts the documents that a shortcut knows, and hands on the others. Nothing may be read until {@link #finish}. */
@@ -79,7 +114,7 @@ final class Counts {
                 }
                 case SeveralTermsShortcut several -> {
                     left = several.read(docs, from, size, unknown, left);
-                    several.count(tallyWithRoom());
+                    several.count(tallyWithRoom(), step);
                 }
             }
             if (left >= (from + size < count ? BATCH : 1)) {
@@ -93,11 +128,11 @@ final class Counts {
     private int tallyCodes(int[] docs, int from, int size, int before) {
         int[] counts = tallyWithRoom();
         int[] batch = codes;
-        for (int i = 0; i < size; i++) {
-            counts[batch[i]]++;
+        for (int i = 0, each = step; i < size; i++) {
+            counts[batch[i]] += each;
         }
         int left = before;
-        for (int i = 0, end = before + counts[UNKNOWN]; left < end; i++) {
+        for (int i = 0, end = before + step * counts[UNKNOWN]; left < end; i++) {
             unknown[left] = docs[from + i];
             left += batch[i] == UNKNOWN ? 1 : 0;
         }
@@ -111,26 +146,27 @@ final class Counts {
         int[] batch = codes;
         int left = before;
         for (int i = 0; i < size; i++) {
-            i = sparse ? i : addPlain(counts, batch, i, size);
+            i = sparse ? i : addPlain(counts, batch, i, size, step);
             if (i < size && batch[i] == UNKNOWN) {
                 unknown[left++] = docs[from + i];
             } else if (i < size) {
                 addOne(counts, batch[i]);
             }
         }
-        sum += size - (left - before);
+        sum += (long) step * (size - (left - before));
         return left;
     }
 
     /** Stops at a code that would carry, as the unknown one always would. A loop that calls nothing is compiled far better. */
-    private static int addPlain(byte[] counts, int[] codes, int from, int to) {
-        counts[UNKNOWN] = -1;
+    private static int addPlain(byte[] counts, int[] codes, int from, int to, int step) {
+        byte last = (byte) (step > 0 ? -1 : 0);
+        counts[UNKNOWN] = last;
         for (int i = from; i < to; i++) {
-            int count = counts[codes[i]] + 1;
-            if (count == 0) {
+            int count = counts[codes[i]];
+            if (count == last) {
                 return i;
             }
-            counts[codes[i]] = (byte) count;
+            counts[codes[i]] = (byte) (count + step);
         }
         return to;
     }
@@ -148,7 +184,7 @@ final class Counts {
     /** Call it after the last document. */
     void finish() {
         for (int code = FIRST; code < tally.length; code++) {
-            if (tally[code] > 0) {
+            if (tally[code] != 0) {
                 sum += tally[code];
                 addMany(code, tally[code]);
             }
@@ -165,15 +201,15 @@ final class Counts {
     }
 
     private void addOne(byte[] counts, int code) {
-        if (sparse) {
-            map(code, 1);
+        if (sparse || step < 0) {
+            addMany(code, step);
         } else if (++counts[code] == 0) {
             map(code, CARRY);
         }
     }
 
     private void map(int code, int more) {
-        if (more > 0 && mapped.addTo(code, more) == more) {
+        if (more != 0 && mapped.addTo(code, more) == more) {
             budget.hold(MAPPED_BYTES);
         }
     }

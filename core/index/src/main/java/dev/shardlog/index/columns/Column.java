@@ -1,5 +1,6 @@
 package dev.shardlog.index.columns;
 
+import org.apache.lucene.util.FixedBitSet;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -115,6 +116,18 @@ public final class Column {
     public int usualMostValues() {
         Cells loaded = cells;
         return loaded == null ? 0 : loaded.usualMostValues();
+    }
+
+    /** Whether it is on the heap, and few documents have values. */
+    public boolean isSparse() {
+        return cells != null && usualMostValues() == 0;
+    }
+
+    /** The documents that were built with values. */
+    public FixedBitSet builtHaving() throws IOException {
+        FixedBitSet having = new FixedBitSet(segment().maxDoc());
+        built.forEach((doc, values, count) -> having.set(doc));
+        return having;
     }
 
     public boolean hasTerms() {

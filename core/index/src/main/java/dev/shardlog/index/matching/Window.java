@@ -24,6 +24,8 @@ public final class Window {
     /** What a window and its spares keep between searches. A usual query needs less. */
     private static final long KEPT_BYTES = 8 << 20;
 
+    private static final ThreadLocal<Window> OF_THREAD = ThreadLocal.withInitial(Window::new);
+
     private int base;
     private int end;
     private boolean marked;
@@ -35,6 +37,11 @@ public final class Window {
 
     private @Nullable Window spare;
     private @Nullable Scores scores;
+
+    /** A thread keeps one for its outermost loops, since the arrays would cost a small search more to make than to use. */
+    public static Window ofThread() {
+        return OF_THREAD.get();
+    }
 
     /** Empties it, and moves it. The base is a multiple of 64. */
     public Window reset(int newBase, int newEnd) {
@@ -272,7 +279,7 @@ public final class Window {
     }
 
     /** Adds the documents of the stretch that a bitset of the whole segment has. */
-    void add(FixedBitSet segment) {
+    public void add(FixedBitSet segment) {
         Window into = !marked && size == 0 ? this : spare();
         System.arraycopy(segment.getBits(), base >> WORD_SHIFT, into.overwrittenWords(), 0, wordCount());
         if (!into.equals(this)) {

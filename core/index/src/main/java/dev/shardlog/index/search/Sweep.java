@@ -23,16 +23,13 @@ final class Sweep {
     /** With more than one document in this many to visit, it pays to rule documents out before matching them. */
     private static final int BROAD = 32;
 
-    /** A thread keeps its windows, whose arrays would cost a small search more to make than to use. */
-    private static final ThreadLocal<Window> WINDOWS = ThreadLocal.withInitial(Window::new);
-
     private final Search search;
     private final Clause query;
     private final @Nullable Clause postFilter;
     private final HitCollector top;
     private final Matches matches;
     private final Budget budget;
-    private final Window window = WINDOWS.get();
+    private final Window window = Window.ofThread();
     private final boolean scored;
     private final boolean scoresAll;
     private float[] scores = new float[0];
