@@ -3,7 +3,6 @@ package dev.shardlog.index.aggregations;
 import dev.shardlog.index.columns.Column;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.FixedBitSet;
-import java.util.function.Function;
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.Window;
@@ -30,8 +29,6 @@ record Bucketing(
 
     /** Fewer documents are counted sooner than a {@link Shortcut} is found. */
     private static final int FEW = 512;
-
-    private static final int USES_BEFORE_KEEPING = 2;
 
     private record HavingKey(String field, boolean hasTerms) {}
 
@@ -72,13 +69,18 @@ record Bucketing(
             read(part, values, many, batch -> counts.add(grouper.group(batch)));
             return;
         }
-        aggregator.budget.spend(2L * part.count());
-        Function<Counts, Matches.Listed> counters = into -> counterOf(into, shortcut, values, grouper);
-        if (!countFromKept(part, counts, counters)) {
-            Matches.Listed counter = counters.apply(counts);
-            for (Matches.Run run : part.runs()) {
-                run.list(Window.ofThread(), counter);
-            }
+        for (Matches.Run run : part.runs()) {
+            run.list(Window.ofThread(), (docs, count) -> {
+                aggregator.budget.spend(2L * count);
+                counts.add(docs, count, shortcut, (unknown, size) -> {
+                    values.read(unknown, size, batch -> {
+                        Entries grouped = grouper.group(batch);
+                        counts.add(grouped);
+                        shortcut.learn(grouped);
+                    });
+                    shortcut.learnt(unknown, size);
+                });
+            });
         }
     }
 
@@ -94,56 +96,9 @@ record Bucketing(
                 aggregator.read(values, run, window, batches);
             } else {
                 run.into(window).retain(having);
-                aggregator.budget.spend(run.size() - window.size());
                 aggregator.read(values, window.docs(), window.size(), batches);
             }
         }
-    }
-
-    /** Returns false, having counted nothing, unless the matches are nearly those of a term whose counts are kept. */
-    private boolean countFromKept(Matches.Part part, Counts counts, Function<Counts, Matches.Listed> counters) throws IOException {
-        if (!(grouping instanceof TermGrouping terms) || terms.size() > KeptCounts.MOST_BUCKETS) {
-            return false;
-        }
-        Difference difference =
-                part.difference(() -> Difference.of(part, aggregator.translator.firstTerms(), aggregator.budget));
-        if (difference == null) {
-            return false;
-        }
-        KeptCounts kept = part.segment().onDemand(
-                new KeptCounts.Key(terms.dictionary().numbering(), difference.term()),
-                1,
-                USES_BEFORE_KEEPING,
-                () -> {
-                    Counts all = new Counts(grouping, part.count(), aggregator.budget);
-                    difference.listHaving(counters.apply(all));
-                    all.finish();
-                    return KeptCounts.of(all);
-                },
-                KeptCounts::bytes);
-        if (kept == null) {
-            return false;
-        }
-        Matches.Listed counter = counters.apply(counts);
-        counts.add(kept);
-        for (int[] docs : difference.added()) {
-            counter.accept(docs, docs.length);
-        }
-        for (int[] docs : difference.removed()) {
-            counts.subtracting(() -> counter.accept(docs, docs.length));
-        }
-        return true;
-    }
-
-    private static Matches.Listed counterOf(Counts counts, Shortcut shortcut, FieldReader values, Grouping.Grouper grouper) {
-        return (docs, count) -> counts.add(docs, count, shortcut, (unknown, size) -> {
-            values.read(unknown, size, batch -> {
-                Entries grouped = grouper.group(batch);
-                counts.add(grouped);
-                shortcut.learn(grouped);
-            });
-            shortcut.learnt(unknown, size);
-        });
     }
 
     List<Bucket> descend(List<Chosen> chosen, List<Aggregation> children, Matches docs) throws IOException {

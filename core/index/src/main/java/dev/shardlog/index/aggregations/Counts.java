@@ -1,6 +1,5 @@
 package dev.shardlog.index.aggregations;
 
-import org.apache.lucene.util.IORunnable;
 import static dev.shardlog.index.aggregations.Shortcut.FIRST;
 import static dev.shardlog.index.aggregations.Shortcut.NONE;
 import static dev.shardlog.index.aggregations.Shortcut.UNKNOWN;
@@ -49,9 +48,6 @@ final class Counts {
     /** With the documents that a shortcut has found in no bucket. */
     private long sum;
 
-    /** What each document adds: 1, or -1 while it is {@link #subtracting}. */
-    private int step = 1;
-
     Counts(Grouping grouping, long documents, Budget budget) {
         this.grouping = grouping;
         this.budget = budget;
@@ -64,38 +60,7 @@ final class Counts {
         for (int i = 0, size = grouped.size; i < size; i++) {
             addOne(counts, FIRST + (int) buckets[i]);
         }
-        sum += (long) step * grouped.size;
-    }
-
-    void add(KeptCounts kept) {
-        int[] entries = kept.entries();
-        byte[] counts = withRoom();
-        for (int i = 0; i < entries.length; i++) {
-            i = sparse ? i : addUntilCarry(counts, entries, i);
-            if (i < entries.length) {
-                addMany(KeptCounts.codeOf(entries[i]), KeptCounts.countOf(entries[i]));
-            }
-        }
-        sum += kept.sum();
-    }
-
-    private static int addUntilCarry(byte[] counts, int[] entries, int from) {
-        for (int i = from; i < entries.length; i++) {
-            int code = KeptCounts.codeOf(entries[i]);
-            int count = Byte.toUnsignedInt(counts[code]) + KeptCounts.countOf(entries[i]);
-            if (count >= CARRY) {
-                return i;
-            }
-            counts[code] = (byte) count;
-        }
-        return entries.length;
-    }
-
-    /** The documents that are added meanwhile are taken out. They must have been counted. */
-    void subtracting(IORunnable adding) throws IOException {
-        step = -1;
-        adding.run();
-        step = 1;
+        sum += grouped.size;
     }
 
     /** Counts the documents that a shortcut knows, and hands on the others. Nothing may be read until {@link #finish}. */
@@ -114,7 +79,7 @@ final class Counts {
                 }
                 case SeveralTermsShortcut several -> {
                     left = several.read(docs, from, size, unknown, left);
-                    several.count(tallyWithRoom(), step);
+                    several.count(tallyWithRoom());
                 }
             }
             if (left >= (from + size < count ? BATCH : 1)) {
@@ -128,11 +93,11 @@ final class Counts {
     private int tallyCodes(int[] docs, int from, int size, int before) {
         int[] counts = tallyWithRoom();
         int[] batch = codes;
-        for (int i = 0, each = step; i < size; i++) {
-            counts[batch[i]] += each;
+        for (int i = 0; i < size; i++) {
+            counts[batch[i]]++;
         }
         int left = before;
-        for (int i = 0, end = before + step * counts[UNKNOWN]; left < end; i++) {
+        for (int i = 0, end = before + counts[UNKNOWN]; left < end; i++) {
             unknown[left] = docs[from + i];
             left += batch[i] == UNKNOWN ? 1 : 0;
         }
@@ -146,27 +111,26 @@ final class Counts {
         int[] batch = codes;
         int left = before;
         for (int i = 0; i < size; i++) {
-            i = sparse ? i : addPlain(counts, batch, i, size, step);
+            i = sparse ? i : addPlain(counts, batch, i, size);
             if (i < size && batch[i] == UNKNOWN) {
                 unknown[left++] = docs[from + i];
             } else if (i < size) {
                 addOne(counts, batch[i]);
             }
         }
-        sum += (long) step * (size - (left - before));
+        sum += size - (left - before);
         return left;
     }
 
     /** Stops at a code that would carry, as the unknown one always would. A loop that calls nothing is compiled far better. */
-    private static int addPlain(byte[] counts, int[] codes, int from, int to, int step) {
-        byte last = (byte) (step > 0 ? -1 : 0);
-        counts[UNKNOWN] = last;
+    private static int addPlain(byte[] counts, int[] codes, int from, int to) {
+        counts[UNKNOWN] = -1;
         for (int i = from; i < to; i++) {
-            int count = counts[codes[i]];
-            if (count == last) {
+            int count = counts[codes[i]] + 1;
+            if (count == 0) {
                 return i;
             }
-            counts[codes[i]] = (byte) (count + step);
+            counts[codes[i]] = (byte) count;
         }
         return to;
     }
@@ -184,7 +148,7 @@ final class Counts {
     /** Call it after the last document. */
     void finish() {
         for (int code = FIRST; code < tally.length; code++) {
-            if (tally[code] != 0) {
+            if (tally[code] > 0) {
                 sum += tally[code];
                 addMany(code, tally[code]);
             }
@@ -201,15 +165,15 @@ final class Counts {
     }
 
     private void addOne(byte[] counts, int code) {
-        if (sparse || step < 0) {
-            addMany(code, step);
+        if (sparse) {
+            map(code, 1);
         } else if (++counts[code] == 0) {
             map(code, CARRY);
         }
     }
 
     private void map(int code, int more) {
-        if (more != 0 && mapped.addTo(code, more) == more) {
+        if (more > 0 && mapped.addTo(code, more) == more) {
             budget.hold(MAPPED_BYTES);
         }
     }

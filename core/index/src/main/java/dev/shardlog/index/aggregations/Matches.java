@@ -1,8 +1,5 @@
 package dev.shardlog.index.aggregations;
 
-import static java.util.Objects.requireNonNull;
-import org.apache.lucene.util.IOSupplier;
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.Window;
 import java.io.IOException;
@@ -24,90 +21,27 @@ public final class Matches {
         void accept(int[] docs, int count) throws IOException;
     }
 
-    /** The documents of one window: a list, bits, or both. */
-    static final class Run {
-        private final int base;
-        private final int end;
-        private final int size;
-        private final long[] words;
-        private final boolean keepsList;
-        private volatile int @Nullable [] docs;
-
-        /** The window keeps its form, since bits are quicker for what follows. */
-        private Run(Window window, int size, boolean keepsList, boolean keepsBits) {
-            Window copy = window.spare().set(window);
-            this.base = window.base();
-            this.end = window.end();
-            this.size = size;
-            this.keepsList = keepsList;
-            this.words = keepsBits ? Arrays.copyOf(copy.words(), window.wordCount()) : new long[0];
-            this.docs = keepsBits ? null : Arrays.copyOf(copy.docs(), size);
-        }
-
-        int base() {
-            return base;
-        }
-
-        int end() {
-            return end;
-        }
-
-        int size() {
-            return size;
-        }
-
+    /** The documents of one window: a list, or else bits. */
+    record Run(int base, int end, int[] docs, long[] words) {
         void list(Window scratch, Listed listed) throws IOException {
-            int[] known = docs;
-            if (known == null) {
-                known = into(scratch).docs();
-                docs = keepsList ? Arrays.copyOf(known, size) : null;
+            if (words.length == 0) {
+                listed.accept(docs, docs.length);
+            } else {
+                listed.accept(into(scratch).docs(), scratch.size());
             }
-            listed.accept(known, size);
         }
 
         Window into(Window window) {
             window.reset(base, end);
             if (words.length == 0) {
-                return window.set(requireNonNull(docs), 0, size);
+                return window.set(docs, 0, docs.length);
             }
             System.arraycopy(words, 0, window.words(), 0, words.length);
             return window;
         }
     }
 
-    /** Those of one segment. */
-    static final class Part {
-        private final SearchedSegment segment;
-        private final List<Run> runs = new ArrayList<>();
-        private int count;
-        private boolean compared;
-        private @Nullable Difference difference;
-
-        private Part(SearchedSegment segment) {
-            this.segment = segment;
-        }
-
-        SearchedSegment segment() {
-            return segment;
-        }
-
-        List<Run> runs() {
-            return runs;
-        }
-
-        int count() {
-            return count;
-        }
-
-        /** It is sought only once, for all the facets. */
-        synchronized @Nullable Difference difference(IOSupplier<@Nullable Difference> seeker) throws IOException {
-            if (!compared) {
-                difference = seeker.get();
-                compared = true;
-            }
-            return difference;
-        }
-    }
+    record Part(SearchedSegment segment, List<Run> runs) {}
 
     private final LongConsumer memory;
     private final List<Part> parts = new ArrayList<>();
@@ -126,13 +60,19 @@ public final class Matches {
         }
         count += size;
         boolean listed = count <= MOST_LISTED || size <= 2 * window.wordCount();
-        boolean marked = !listed || (window.isMarked() && size > window.wordCount() / 2);
-        memory.accept(RUN_BYTES + (listed ? 4L * size : 0) + (marked ? 8L * window.wordCount() : 0));
+        memory.accept(RUN_BYTES + (listed ? 4L * size : 8L * window.wordCount()));
         if (parts.isEmpty() || parts.getLast().segment().place() != segment.place()) {
-            parts.add(new Part(segment));
+            parts.add(new Part(segment, new ArrayList<>()));
         }
-        parts.getLast().count += size;
-        parts.getLast().runs.add(new Run(window, size, listed, marked));
+        // The window keeps its form, since bits are quicker for what follows.
+        Window copy = window.spare().set(window);
+        parts.getLast()
+                .runs()
+                .add(new Run(
+                        window.base(),
+                        window.end(),
+                        listed ? Arrays.copyOf(copy.docs(), size) : new int[0],
+                        listed ? new long[0] : Arrays.copyOf(copy.words(), window.wordCount())));
     }
 
     /** Takes over those of other segments. */

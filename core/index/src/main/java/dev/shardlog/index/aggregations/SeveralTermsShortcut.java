@@ -104,14 +104,14 @@ final class SeveralTermsShortcut implements Shortcut {
     }
 
     /** Adds what it has read last to counts by code. */
-    void count(int[] tally, int step) {
+    void count(int[] tally) {
         long[] found = gathered;
         for (int at = 0, end = size; at < end; at++) {
             long four = found[at];
-            tally[(char) four] += step;
-            tally[(char) (four >>> Character.SIZE)] += step;
-            tally[(char) (four >>> (2 * Character.SIZE))] += step;
-            tally[(char) (four >>> (3 * Character.SIZE))] += step;
+            tally[(char) four]++;
+            tally[(char) (four >>> Character.SIZE)]++;
+            tally[(char) (four >>> (2 * Character.SIZE))]++;
+            tally[(char) (four >>> (3 * Character.SIZE))]++;
         }
     }
 

@@ -224,7 +224,7 @@ public final class SearchedSegment {
      * @param without what this call costs if it gets nothing
      */
     @SuppressWarnings("unchecked")
-    public <T> @Nullable T onDemand(Object key, long without, long price, IOSupplier<T> loader, ToLongFunction<T> bytes)
+    <T> @Nullable T onDemand(Object key, long without, long price, IOSupplier<T> loader, ToLongFunction<T> bytes)
             throws IOException {
         Object loaded = cache.peek(slot, key);
         if (loaded != null) {

@@ -279,7 +279,7 @@ public final class Window {
     }
 
     /** Adds the documents of the stretch that a bitset of the whole segment has. */
-    public void add(FixedBitSet segment) {
+    void add(FixedBitSet segment) {
         Window into = !marked && size == 0 ? this : spare();
         System.arraycopy(segment.getBits(), base >> WORD_SHIFT, into.overwrittenWords(), 0, wordCount());
         if (!into.equals(this)) {

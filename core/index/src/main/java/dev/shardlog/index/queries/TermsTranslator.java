@@ -3,6 +3,7 @@ package dev.shardlog.index.queries;
 import dev.shardlog.index.columns.Ranges;
 import dev.shardlog.index.matching.BoolClause;
 import dev.shardlog.index.matching.Clause;
+import dev.shardlog.index.matching.TermClause;
 import dev.shardlog.index.matching.Wanted;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.queries.Ids;
@@ -34,7 +35,7 @@ final class TermsTranslator {
                     () -> translator.lucene(new TermInSetQuery(field, terms)));
         }
         List<Clause> any = terms.stream()
-                .map(term -> translator.termClause(new Term(field, term), 1, false))
+                .<Clause>map(term -> new TermClause(new Term(field, term), null))
                 .toList();
         return any.size() == 1 ? any.getFirst() : BoolClause.anyOf(any, 1);
     }

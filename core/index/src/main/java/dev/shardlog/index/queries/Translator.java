@@ -63,13 +63,10 @@ public final class Translator {
     /** Boosts are multiplied and added as floats, and must not overflow. */
     private static final double MAX_BOOST = 1e30;
 
-    private static final int MOST_NOTED_TERMS = 32;
-
     private final String index;
     private final Vocabulary vocabulary;
     private final Budget budget;
     private final int largestSegment;
-    private final List<Term> firstTerms = new ArrayList<>();
 
     /** The product of the boosts around the clause in hand, and of those of them that are above 1. */
     private float boost = 1;
@@ -91,7 +88,7 @@ public final class Translator {
     }
 
     public Clause everything() {
-        return termClause(new Term(Schema.INDEX, index), 1, false);
+        return new TermClause(new Term(Schema.INDEX, index), null);
     }
 
     public Clause translate(Query query, boolean scored) throws IOException {
@@ -152,11 +149,6 @@ public final class Translator {
     /** About what it has cost so far, in words. */
     public int weight() {
         return 1 + words + 100 * fuzzyWords;
-    }
-
-    /** The first of the terms that its clauses seek. */
-    public List<Term> firstTerms() {
-        return firstTerms;
     }
 
     String index() {
@@ -228,9 +220,6 @@ public final class Translator {
     }
 
     Clause termClause(Term term, float factor, boolean scored) {
-        if (firstTerms.size() < MOST_NOTED_TERMS) {
-            firstTerms.add(term);
-        }
         return new TermClause(term, scored ? vocabulary.similarity(boost * factor, List.of(term)) : null);
     }
 

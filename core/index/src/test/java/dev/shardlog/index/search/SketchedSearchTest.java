@@ -97,6 +97,11 @@ class SketchedSearchTest {
 
     /** @param lot lets a search choose a share of the items */
     private record Item(String id, int lot, String brand, Long price) {
+        /** So few have one that its column is sparse. */
+        Stream<String> voltage() {
+            return lot % 100 == 1 ? Stream.of("v" + id.hashCode() % 30) : Stream.of();
+        }
+
         /** None to six, and now and then more than a shortcut has room for. */
         List<String> tags() {
             return new SplittableRandom(id.hashCode())
@@ -150,6 +155,7 @@ class SketchedSearchTest {
             item.tags()
                     .forEach(tag ->
                             fields.add(new SortedSetDocValuesField(Schema.scoped("shop", "tags"), new BytesRef(tag))));
+            item.voltage().forEach(volts -> fields.add(new SortedSetDocValuesField(Schema.scoped("shop", "voltage"), new BytesRef(volts))));
             if (item.price() != null) {
                 fields.add(new SortedNumericDocValuesField(PRICE, item.price()));
             }
@@ -260,29 +266,9 @@ class SketchedSearchTest {
                 random.nextBoolean(),
                 false,
                 random.nextBoolean() ? Long.MAX_VALUE : ends[0]);
-        BucketOrder commonest = new BucketOrder(BucketOrder.By.COUNT, true, 0, Statistic.COUNT);
         List<Aggregation> facets = Stream.<Aggregation.Shape>of(
                         new HistogramAggregation(price, null, prices.interval, 0, 1, 1, 0, 0, false),
-                        new TermsAggregation(
-                                new SearchColumn("brand", FieldType.KEYWORD),
-                                null,
-                                TOP,
-                                1,
-                                List.of(commonest),
-                                TOP,
-                                TOP,
-                                null,
-                                List.of()),
-                        new TermsAggregation(
-                                new SearchColumn("tags", FieldType.KEYWORD),
-                                null,
-                                TOP,
-                                1,
-                                List.of(commonest),
-                                TOP,
-                                TOP,
-                                null,
-                                List.of()))
+commonestOf("brand"), commonestOf("tags"), commonestOf("voltage"))
                 .map(shape -> new Aggregation("a", shape, List.of()))
                 .toList();
         Search search = new Search(
@@ -304,6 +290,12 @@ class SketchedSearchTest {
                 (Buckets) found.aggregations().get(1),
                 matches.stream().flatMap(item -> Stream.ofNullable(item.brand())));
         checkTerms((Buckets) found.aggregations().get(2), matches.stream().flatMap(item -> item.tags().stream()));
+        checkTerms((Buckets) found.aggregations().get(3), matches.stream().flatMap(Item::voltage));
+    }
+
+    private static TermsAggregation commonestOf(String path) {
+        BucketOrder commonest = new BucketOrder(BucketOrder.By.COUNT, true, 0, Statistic.COUNT);
+        return new TermsAggregation(new SearchColumn(path, FieldType.KEYWORD), null, TOP, 1, List.of(commonest), TOP, TOP, null, List.of());
     }
 
     private static List<String> firstOf(List<Item> matches, SortOrder order) {
