@@ -103,6 +103,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Checked reads](checked-reads.md) | Checksums in memory guard every byte that Lucene reads |
 | [Where a read's time goes](read-latency.md) | Reads go out while their freshness is confirmed, and idle lanes share large searches |
 | [Scoring](index-wide-statistics.md) | A first round sums the statistics of the whole index's live documents |
+| [Answering a search in one round](one-round.md) | Partitions search by their own statistics and the gateway corrects the scores; hedges go by the median of a search's partitions |
 | [Outcomes and keys](write-outcomes.md) | The gateway asks a replica what a write did, and a key is claimed in the log |
 | [Cold indexers](cold-indexers.md) | The first queries waited for the compiler, so a node warms up against a private cluster |
 | [Deleting an index](index-deletion.md) | A drop record in every shard, so that the log alone decides |

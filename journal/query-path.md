@@ -60,7 +60,7 @@ It is 1.8 ms of a search's median of 5.7, and 35% of the searches' messages. Sta
 | The same, counting all known words again in the background | All | At half of the storefront that counts 4,000 words a second on a replica, where surveys count 1,500 |
 | Every indexer, for any time, with each search checking the kept sums against new counts | About 87% after a minute | Replicas must agree, or whole searches are wasted, so they would have to gossip. It bounds the error and not the age, which is another promise. By estimate it saves 3% of the cores at the peak |
 
-The last is the one to build if the round's latency comes to matter.
+It did come to matter, and [drafts](one-round.md) now spare the round with no cache.
 
 ## Also not built
 

@@ -150,3 +150,20 @@ Each pair of builds ran at once on the same four quiet cores, once, for 15,000 s
 So a text search gained about 6% and the mix 2%, and **the budget of 650 is still missed.** Each change alone is within the noise: kinds that it does not touch moved by up to 3%.
 
 That cluster refused searches while every indexer had 0.7 to 2.4 idle cores, and its three ordinary workers go back to the loop after each task. So a worker for three cores in four took the place of one in two. [The figures](cold-indexers.md#the-first-searches-of-a-large-catalog) are of one small run.
+
+## A fifth pass, at facets
+
+The aim was to halve the cost, and **it was missed: the mix gained nothing.** Each trial was switched on for a random half of the searches of one process, on busy cores. The halves have different queries, which is worth about 2%.
+
+| Trial, µs without and with it | facets | `shop` | A category's page with facets |
+|---|---|---|---|
+| Gathering and counting in one loop, where over one document in 20 matches | 3,266 and 3,125 | 5,934 and 5,808 | |
+| Keeping each common term's counts for a segment, and counting only the documents that differ from its | 3,339 and 3,148; 2,882 and 2,703 | 6,232 and 6,320 | 1,239 and 1,304 |
+
+Neither was kept. The second is in the history as "Count facets from the kept counts of a common term".
+
+It was a wrong guess that a quarter of the documents would cost a quarter. Alone, three facets over a million documents took 113 µs at 0.3% of them, 520 at 1%, 582 at 3%, 1,078 at 10% and 1,417 at 30%.
+Sparse matches each wait for memory, about 15 ns, while dense ones are read ahead. The price's histogram changes with every write, so it had to read every match anyway.
+Touching the lines in order first, and reading four stretches at once, gained nothing overall.
+
+Two small changes were kept. A facet on a field that few documents have now passes over the others by a bitset: looking them up was 14% of a search with one such facet, and was not timed again. Facets also reuse the thread's window, which is an eighth less garbage.

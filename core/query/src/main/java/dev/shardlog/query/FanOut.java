@@ -42,7 +42,8 @@ final class FanOut {
     private <T> T note(T answer) {
         if (++answered == Math.ceilDiv(groups.size(), 2) && hurries) {
             overdue = loop.schedule(
-                    SLACK.plusNanos((MEDIANS - 1) * (loop.nowNs() - startNs)), () -> groups.forEach(GroupSearch::hurry));
+                    SLACK.plusNanos((MEDIANS - 1) * (loop.nowNs() - startNs)),
+                    () -> groups.forEach(GroupSearch::hurry));
         }
         return answer;
     }

@@ -1,6 +1,5 @@
 package dev.shardlog.query;
 
-import dev.shardlog.runtime.Request;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
@@ -17,6 +16,7 @@ import dev.shardlog.query.routing.ReplicaSelector;
 import dev.shardlog.query.scores.Bm25;
 import dev.shardlog.query.scores.Draft;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

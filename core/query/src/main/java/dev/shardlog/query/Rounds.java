@@ -1,6 +1,5 @@
 package dev.shardlog.query;
 
-import dev.shardlog.runtime.Loop;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -15,6 +14,7 @@ import dev.shardlog.query.routing.ReplicaSelector;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -118,7 +118,8 @@ final class Rounds {
         if (groups.size() == 1 || !search.needsStatistics()) {
             return find(groups, search.aggregations());
         }
-        return new FanOut(loop, groups, hurries).ask(group -> group.survey(search))
+        return new FanOut(loop, groups, hurries)
+                .ask(group -> group.survey(search))
                 .thenCompose(counts -> {
                     statistics = Statistics.sum(counts);
                     return find(groups, search.aggregations());
@@ -135,7 +136,8 @@ final class Rounds {
             return run();
         }
         Search draft = briefOf(search, groups.size(), true);
-        return new FanOut(loop, groups, hurries).ask(group -> group.draft(draft))
+        return new FanOut(loop, groups, hurries)
+                .ask(group -> group.draft(draft))
                 .thenCompose(counts -> settle(draft, Statistics.sum(counts), history))
                 // A draft's spare hits alone may have passed the limit.
                 .exceptionallyCompose(error -> !drafted && Failure.of(error).kind() == Failure.Kind.TOO_LARGE
@@ -186,8 +188,11 @@ final class Rounds {
     private CompletableFuture<Rounds> find(List<GroupSearch> asked, List<Aggregation> aggregations) {
         Search whole = search.withAggregations(aggregations);
         Search first = brief.withAggregations(aggregations);
-        asked.forEach(group -> fetches.put(group, new FetchPhase(group, whole, first, OptionalDouble.empty(), statistics)));
-        return new FanOut(loop, asked, hurries).ask(group -> group.find(first, statistics)).thenCompose(found -> complete());
+        asked.forEach(
+                group -> fetches.put(group, new FetchPhase(group, whole, first, OptionalDouble.empty(), statistics)));
+        return new FanOut(loop, asked, hurries)
+                .ask(group -> group.find(first, statistics))
+                .thenCompose(found -> complete());
     }
 
     /** Documents may change between rounds and let other hits in, so it judges again until nothing is lacking. */

@@ -117,7 +117,10 @@ public final class Hedge<P> {
         /** It pays double, and leaves most of the burst for a peer that stops. */
         private void hurry() {
             int cost = 2 * policy.requestsPerHedge();
-            if (asked == 1 && order.size() > 1 && !result.isDone() && debts.getOrDefault(order.getFirst(), 0) < HURRIED_BURST * cost) {
+            if (asked == 1
+                    && order.size() > 1
+                    && !result.isDone()
+                    && debts.getOrDefault(order.getFirst(), 0) < HURRIED_BURST * cost) {
                 P next = bestUnasked();
                 if (!attempt.isBusy(next) && health.trusts(next)) {
                     debts.merge(order.getFirst(), cost, Integer::sum);

@@ -1,8 +1,6 @@
 package dev.shardlog.index.aggregations;
 
 import dev.shardlog.index.columns.Column;
-import org.apache.lucene.util.IOConsumer;
-import org.apache.lucene.util.FixedBitSet;
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.hits.FieldReader;
 import dev.shardlog.index.matching.Window;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Puts documents into buckets by the values of a column. */
@@ -85,11 +85,17 @@ record Bucketing(
     }
 
     /** Where few documents have the field, as with an attribute of one kind of product, the others are not looked up. */
-    private void read(Matches.Part part, FieldReader values, boolean many, IOConsumer<Entries> batches) throws IOException {
+    private void read(Matches.Part part, FieldReader values, boolean many, IOConsumer<Entries> batches)
+            throws IOException {
         Column own = values.column().column();
-        FixedBitSet having = many && values.isDirect() && own.isSparse() && own.changed().count() == 0
-                ? part.segment().cached(new HavingKey(own.built().field(), own.hasTerms()), own::builtHaving, FixedBitSet::ramBytesUsed)
-                : null;
+        FixedBitSet having =
+                many && values.isDirect() && own.isSparse() && own.changed().count() == 0
+                        ? part.segment()
+                                .cached(
+                                        new HavingKey(own.built().field(), own.hasTerms()),
+                                        own::builtHaving,
+                                        FixedBitSet::ramBytesUsed)
+                        : null;
         Window window = Window.ofThread();
         for (Matches.Run run : part.runs()) {
             if (having == null) {

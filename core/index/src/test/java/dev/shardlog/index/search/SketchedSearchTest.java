@@ -155,7 +155,9 @@ class SketchedSearchTest {
             item.tags()
                     .forEach(tag ->
                             fields.add(new SortedSetDocValuesField(Schema.scoped("shop", "tags"), new BytesRef(tag))));
-            item.voltage().forEach(volts -> fields.add(new SortedSetDocValuesField(Schema.scoped("shop", "voltage"), new BytesRef(volts))));
+            item.voltage()
+                    .forEach(volts -> fields.add(
+                            new SortedSetDocValuesField(Schema.scoped("shop", "voltage"), new BytesRef(volts))));
             if (item.price() != null) {
                 fields.add(new SortedNumericDocValuesField(PRICE, item.price()));
             }
@@ -268,7 +270,9 @@ class SketchedSearchTest {
                 random.nextBoolean() ? Long.MAX_VALUE : ends[0]);
         List<Aggregation> facets = Stream.<Aggregation.Shape>of(
                         new HistogramAggregation(price, null, prices.interval, 0, 1, 1, 0, 0, false),
-commonestOf("brand"), commonestOf("tags"), commonestOf("voltage"))
+                        commonestOf("brand"),
+                        commonestOf("tags"),
+                        commonestOf("voltage"))
                 .map(shape -> new Aggregation("a", shape, List.of()))
                 .toList();
         Search search = new Search(
@@ -295,7 +299,8 @@ commonestOf("brand"), commonestOf("tags"), commonestOf("voltage"))
 
     private static TermsAggregation commonestOf(String path) {
         BucketOrder commonest = new BucketOrder(BucketOrder.By.COUNT, true, 0, Statistic.COUNT);
-        return new TermsAggregation(new SearchColumn(path, FieldType.KEYWORD), null, TOP, 1, List.of(commonest), TOP, TOP, null, List.of());
+        return new TermsAggregation(
+                new SearchColumn(path, FieldType.KEYWORD), null, TOP, 1, List.of(commonest), TOP, TOP, null, List.of());
     }
 
     private static List<String> firstOf(List<Item> matches, SortOrder order) {
