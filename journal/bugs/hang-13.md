@@ -1,11 +1,11 @@
 # hang-13: waits pass their promise
 
-**Open in part.** Found by the tester (a model) that read the project's own records: [waits under faults](../waits-under-faults.md) and [a reading of failover](../readings/failover.md).
+**Fixed,** as far as causes are known: half of the 5.5 s below, and the cold node's wait, are not explained. Found by the tester (a model) that read the project's own records: [waits under faults](../waits-under-faults.md) and [a reading of failover](../readings/failover.md).
 
 | Fault | Longest wait seen | Cause and fix |
 |---|---|---|
 | A zone is cut off | 5.5 s | **One cause is fixed.** Many silent nodes look like load, and then get 2.5 s. A lost zone was left out of that count only if every node in it was silent, and in that run the store still reached all. Three quarters now do. The simulator showed 2.6 s with one node heard; the rest of the 5.5 s is not explained |
-| Appends are lost while knocks pass | 4 s | **Fixed,** but for one case. See below |
+| Appends are lost while knocks pass | 4 s | **Fixed.** See below |
 | A cold node's `_append` | 2.85 s | Seen once, at a load of 70 to 90 on 32 cores, from a process that sent nothing at all for 1.6 s. No cause in the code is known, and no new attempt was made |
 | A writer freezes within 5 s of joining | 2.5 s | **Fixed.** `FailureDetector` gave every new node that long. A writer that owns shards now gets 0.7 s, if another has settled |
 | Only the metadata members can call a writer | 3 s | **Fixed.** Its witnesses waited 2.5 s, in case it was only paused. They now wait 0.8 s (with 1.2 s, a write took 2.25 s on busy cores), and the leader leaves out a writer that it saw stall |
@@ -56,9 +56,9 @@ In `StallTest`, `aZoneThatLeavesButForOneNodeCostsNoMore` and `aWritersHeirsBegi
 **Cost.** A restarted writer that stalls for 0.7 s while it warms up loses its shards, and gets them back after its probation. Of writers that all start together, each still gets 2.5 s.
 Health turns red after 1.1 s without a confirmation, not 3. A shard that is taken over in a switch to objects arrives up to 0.8 s later. Load that starves three quarters of one zone moves its shards sooner.
 
-**Left.** If appends are lost, only objects may be used, and no other writer owns a shard, the shard stays. An heir with no segment to spare cannot show that the bucket takes writes.
-`aWriterWhoseAppendsAreLostYieldsToAnHeirWithNoShardWhenOnlyObjectsMayBeUsed` is expected to fail.
+**The last case.** If appends were lost, only objects could be used, and no other writer owned a shard, the shard stayed. An heir with no segment to spare cannot show that the bucket takes writes.
+`aWriterWhoseAppendsAreLostYieldsToAnHeirWithNoShardWhenOnlyObjectsMayBeUsed` failed.
 
 One fix was built and dropped: count the heir's empty trial once every service has been ready for 5 s. It passed that test, and moved nothing while the bucket refused or held all puts, or was at its quota.
 But with two services, and a bucket that refused only data, the shard changed writers four times in a minute: a service is ready again once its one-byte probe is stored.
-A sound fix would compare the heir's empty trial with one by the owner, which takes a new request.
+The leader now asks both for an empty trial (`DryAppend`), and moves the shard if only the owner's fails. `aBucketThatTakesNoDataMovesNoShardToSuchAnHeir` has the cases in which it must not.

@@ -1,5 +1,7 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.status.DryAppend;
+import dev.shardlog.runtime.Request;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
@@ -23,7 +25,7 @@ final class AppendTries {
         UNKNOWN
     }
 
-    private record Link(String writer, String backend) {}
+    private record Link(String writer, String backend, boolean dry) {}
 
     private static final class Tries {
         final long firstWantedNs;
@@ -51,9 +53,13 @@ final class AppendTries {
         this.timings = loop.timings();
     }
 
-    /** How the last try ended. A pass counts only while it is fresh. It begins tries, so that a later call may tell. */
-    Outcome of(Member writer, BackendSpec backend) {
-        Link link = new Link(writer.name(), backend.name());
+    /**
+     * How the last try ended. A pass counts only while it is fresh. It begins tries, so that a later call may tell.
+     *
+     * @param dry whether it is a {@link DryAppend}, which says nothing of a bucket
+     */
+    Outcome of(Member writer, BackendSpec backend, boolean dry) {
+        Link link = new Link(writer.name(), backend.name(), dry);
         Tries tries = links.get(link);
         if (tries == null || loop.hasElapsed(tries.wantedNs, timings.linkSilence())) {
             tries = new Tries(loop.nowNs(), timings.settling());
@@ -65,7 +71,7 @@ final class AppendTries {
                 timings.knockGap().toNanos(),
                 timings.settling().toNanos());
         if (!tries.underWay && loop.hasElapsed(tries.endedNs, Duration.ofNanos(gapNs))) {
-            begin(tries, writer, backend);
+            begin(tries, writer, backend, dry);
         }
         // After an outage, writers get through one by one, so being first proves nothing.
         boolean counts = !loop.hasElapsed(tries.endedNs, timings.linkSilence())
@@ -73,13 +79,15 @@ final class AppendTries {
         return tries.outcome == Outcome.PASSED && !counts ? Outcome.UNKNOWN : tries.outcome;
     }
 
-    private void begin(Tries tries, Member writer, BackendSpec backend) {
+    private void begin(Tries tries, Member writer, BackendSpec backend, boolean dry) {
         Duration limit = timings.backendSilence();
+        int millis = (int) limit.toMillis();
+        Request<Preflight.Passed> trial = dry ? new DryAppend(backend.name(), millis) : new Preflight(backend.name(), millis);
         tries.underWay = true;
         loop.when(
                 network.call(
-                        writer.address(), new Preflight(backend.name(), (int) limit.toMillis()), limit.multipliedBy(2)),
-                passed -> end(tries, proves(passed, tries, backend) ? Outcome.PASSED : Outcome.UNKNOWN),
+                        writer.address(), trial, limit.multipliedBy(2)),
+                passed -> end(tries, dry || proves(passed, tries, backend) ? Outcome.PASSED : Outcome.UNKNOWN),
                 failure -> end(tries, Outcome.FAILED));
     }
 

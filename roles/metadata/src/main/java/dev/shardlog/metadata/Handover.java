@@ -1,5 +1,6 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.Role;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.BackendSpec;
@@ -61,6 +62,7 @@ final class Handover {
     private final List<Writer> writers;
     private final TakeoverOutlook outlook;
     private final AppendTries tries;
+    private final Set<String> owners;
 
     Handover(TakeoverOutlook outlook, Timings timings, List<Writer> writers, AppendTries tries) {
         this.tries = tries;
@@ -68,6 +70,7 @@ final class Handover {
         this.state = outlook.state();
         this.timings = timings;
         this.writers = writers;
+        this.owners = state.shards().stream().map(Shard::owner).collect(Collectors.toSet());
     }
 
     /** The backends that another writer reaches and this one does not. */
@@ -158,12 +161,12 @@ final class Handover {
                         || outreaches(heir, owner, shard.target(), timings.patientSilence())
                         || (isUnwritable
                                 && outlook.isGood(shard, heir.name())
-                                && needed.stream().anyMatch(backend -> canAppend(heir, backend, needed)))
+                                && needed.stream().anyMatch(backend -> canAppend(heir, owner, backend, needed)))
                         || (isStuck
                                 && outlook.hasMemory(heir.name())
                                 && needed.stream()
-                                        .anyMatch(backend -> tried(owner, backend) == Outcome.FAILED
-                                                && canAppend(heir, backend, needed))));
+                                        .anyMatch(backend -> tried(owner, backend, false) == Outcome.FAILED
+                                                && canAppend(heir, owner, backend, needed))));
     }
 
     private boolean reaches(Writer writer, String backend) {
@@ -187,17 +190,25 @@ final class Handover {
     }
 
     /** One needed backend is enough: a stuck owner has tried one that nobody else uses, and the heir suspects none of them. */
-    private boolean canAppend(Writer writer, String backend, Set<String> needed) {
+    private boolean canAppend(Writer writer, Writer owner, String backend, Set<String> needed) {
         List<String> distrusted = writer.condition().reach().distrusted();
         return writer.trusted()
                 && (writer.condition().ready()
                         || (!distrusted.isEmpty() && distrusted.stream().noneMatch(needed::contains)))
                 && writer.contact(backend).unbroken().compareTo(timings.settling()) >= 0
                 && writer.condition().unwritable().isEmpty()
-                && tried(writer, backend) == Outcome.PASSED;
+                && (tried(writer, backend, false) == Outcome.PASSED || alonePassesDry(writer, owner, backend));
     }
 
-    private Outcome tried(Writer writer, String backend) {
-        return tries.of(requireNonNull(state.members().get(writer.name())), state.backend(backend));
+    /** An heir with no shard cannot show that a bucket takes writes, but it can show that the owner's never get that far. */
+    private boolean alonePassesDry(Writer heir, Writer owner, String backend) {
+        return state.backend(backend).servedBy() == Role.OBJECT_LOG
+                && !owners.contains(heir.name())
+                && tried(heir, backend, true) == Outcome.PASSED
+                && tried(owner, backend, true) == Outcome.FAILED;
+    }
+
+    private Outcome tried(Writer writer, String backend, boolean dry) {
+        return tries.of(requireNonNull(state.members().get(writer.name())), state.backend(backend), dry);
     }
 }

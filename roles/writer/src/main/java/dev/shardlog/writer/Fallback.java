@@ -272,9 +272,7 @@ final class Fallback {
                 .filter(Objects::nonNull)
                 .toList();
         if (logs.isEmpty()) {
-            return contacts.reaches(backend)
-                    ? Probe.runDry(loop, backends.apply(backend), limit)
-                    : failedFuture(Failure.retryable("too few of its servers answer"));
+            return probeDry(backend, limit);
         }
         SegmentId spare = logs.get(loop.random().nextInt(Math.min(logs.size(), PROBING_SHARDS)))
                 .newSegmentId();
@@ -289,5 +287,11 @@ final class Fallback {
                                         backend,
                                         Duration.ofNanos(Math.max(0, limit.toNanos() - (loop.nowNs() - startNs))))
                                 : failedFuture(failure));
+    }
+
+    CompletableFuture<Duration> probeDry(String backend, Duration limit) {
+        return contacts.reaches(backend)
+                ? Probe.runDry(loop, backends.apply(backend), limit)
+                : failedFuture(Failure.retryable("too few of its servers answer"));
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.writer;
 
+import dev.shardlog.cluster.status.DryAppend;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -119,6 +120,10 @@ public final class Writer {
                 Preflight.class,
                 asked -> fallback.probe(asked.backend(), Duration.ofMillis(asked.limitMillis()))
                         .thenApply(took -> new Preflight.Passed(TimeUnit.MICROSECONDS.convert(took))));
+        served.serve(
+                DryAppend.class,
+                asked -> fallback.probeDry(asked.backend(), Duration.ofMillis(asked.limitMillis()))
+                        .thenApply(took -> new Preflight.Passed(0)));
         metadata.onChange(this::follow);
         loop.execute(this::follow);
         loop.every(TICK, this::tick);

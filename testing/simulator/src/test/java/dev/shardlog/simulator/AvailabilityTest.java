@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import java.util.function.Predicate;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,7 +12,6 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Detour;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
@@ -153,7 +153,6 @@ final class AvailabilityTest {
     }
 
     @Test
-    @KnownBug(id = "hang-13", failsWith = "the shard's owner")
     void aWriterWhoseAppendsAreLostYieldsToAnHeirWithNoShardWhenOnlyObjectsMayBeUsed() {
         Scene scene = withTwoWriters(1, OBJECTS);
         scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
@@ -163,6 +162,23 @@ final class AvailabilityTest {
         scene.runMillis(10_000);
 
         assertThat(scene.owner(0)).as("the shard's owner").isNotEqualTo(owner);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, log/", "false, log/", "true, ''", "false, ''"})
+    void aBucketThatTakesNoDataMovesNoShardToSuchAnHeir(boolean refuses, String prefix) {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 2, 0, Duration.ofDays(1)), OBJECTS);
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
+        var _ = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(100));
+        scene.runMillis(6000);
+        String owner = scene.owner(0);
+        Predicate<SimBucket.Call> data = call -> call.verb() == SimBucket.Verb.PUT && call.key().startsWith(prefix);
+        var _ = refuses ? scene.cluster.bucket().refuse(data) : scene.cluster.bucket().hold(data);
+
+        for (int second = 0; second < 60; second++) {
+            scene.runMillis(1000);
+            assertThat(scene.owner(0)).as("the owner after %d s", second).isEqualTo(owner);
+        }
     }
 
     @Test
