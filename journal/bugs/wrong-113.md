@@ -15,4 +15,5 @@ The indexers' age also counts only while every partition has a replica that answ
 **Tests.** `RecoverablePointTest.theAgeIsUnknownAfterADrainToBrokersOrARestart` and `writesThatCameWhileTheIndexersSleptHaveTheirTrueAge`.
 
 **A third form.** Metadata members that woke from 12 s served the reports from before. For 3 s after a pause they now mark every age as a lower bound (`membersThatHaveSleptGiveNoAgeFromBefore`).
+A node does the same with its own reports. `ProcessFigures` had repeated the one from before the pause as new, in 3 of 9 wakings.
 Once, for 0.1 s after a service that could not archive had died, the age was 19 s for 65. That was not traced.

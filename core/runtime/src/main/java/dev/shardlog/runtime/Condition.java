@@ -141,7 +141,7 @@ public record Condition(
     }
 
     /** For a report that is passed on late, whose ages are then too low. */
-    public Condition withUnsureAges() {
+    Condition withUnsureAges() {
         return with(
                 Stream.of(RECOVERABLE_AGE_MILLIS, LOG_ARCHIVE_LAG_MILLIS)
                         .filter(figures::containsKey)

@@ -1,13 +1,13 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.status.DryAppend;
-import dev.shardlog.runtime.Request;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.status.DryAppend;
 import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Timings;
 import java.time.Duration;
 import java.util.HashMap;
@@ -82,11 +82,11 @@ final class AppendTries {
     private void begin(Tries tries, Member writer, BackendSpec backend, boolean dry) {
         Duration limit = timings.backendSilence();
         int millis = (int) limit.toMillis();
-        Request<Preflight.Passed> trial = dry ? new DryAppend(backend.name(), millis) : new Preflight(backend.name(), millis);
+        Request<Preflight.Passed> trial =
+                dry ? new DryAppend(backend.name(), millis) : new Preflight(backend.name(), millis);
         tries.underWay = true;
         loop.when(
-                network.call(
-                        writer.address(), trial, limit.multipliedBy(2)),
+                network.call(writer.address(), trial, limit.multipliedBy(2)),
                 passed -> end(tries, dry || proves(passed, tries, backend) ? Outcome.PASSED : Outcome.UNKNOWN),
                 failure -> end(tries, Outcome.FAILED));
     }

@@ -14,6 +14,7 @@ import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.PauseWatch;
 import dev.shardlog.runtime.Timings;
 import java.time.Duration;
 import java.util.HashMap;
@@ -36,9 +37,6 @@ final class FailureDetector {
     /** A silence is unusual once it is this many times the node's longest recent one. */
     private static final int UNUSUAL = 3;
 
-    /** After a pause this long, the heartbeats that it has or reads may for as long be from before. */
-    private static final Duration LONG_PAUSE = Duration.ofSeconds(3);
-
     private final Loop loop;
     private final Network network;
     private final Timings timings;
@@ -51,8 +49,7 @@ final class FailureDetector {
     /** The run of each node that was last judged by its refusals. If it lives, they come from a firewall or the like. */
     private final Map<String, Long> refusedRuns = new HashMap<>();
 
-    private long checkedNs;
-    private long wokeNs;
+    private final PauseWatch pauses;
 
     FailureDetector(Loop loop, Network network, Consensus consensus, Feed feed, Heartbeats heartbeats) {
         this.loop = loop;
@@ -61,8 +58,7 @@ final class FailureDetector {
         this.consensus = consensus;
         this.feed = feed;
         this.heartbeats = heartbeats;
-        this.checkedNs = loop.nowNs();
-        this.wokeNs = checkedNs - LONG_PAUSE.toNanos();
+        this.pauses = new PauseWatch(loop);
         loop.every(timings.heartbeat().dividedBy(4), this::check);
     }
 
@@ -76,11 +72,10 @@ final class FailureDetector {
     /** What the nodes that are up have said last. */
     Map<String, Condition> conditions() {
         Map<String, Condition> conditions = new TreeMap<>();
-        boolean mayBeOld = loop.hasElapsed(checkedNs, LONG_PAUSE) || !loop.hasElapsed(wokeNs, LONG_PAUSE);
         for (Member member : feed.state().members().values()) {
             Condition heard = heartbeats.of(member).condition();
             if (member.up() && heard != null) {
-                conditions.put(member.name(), mayBeOld ? heard.withUnsureAges() : heard);
+                conditions.put(member.name(), pauses.passOn(heard));
             }
         }
         return conditions;
@@ -88,8 +83,7 @@ final class FailureDetector {
 
     /** Followers watch too, so that they know who has only just joined when they come to lead. */
     private void check() {
-        wokeNs = loop.hasElapsed(checkedNs, LONG_PAUSE) ? loop.nowNs() : wokeNs;
-        checkedNs = loop.nowNs();
+        pauses.tick();
         List<String> overdue = feed.state().members().values().stream()
                 .filter(member -> member.liveness() != Liveness.LOST && isSilentFor(member, timings.overdueHeartbeat()))
                 .map(Member::name)

@@ -1,11 +1,11 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.Role;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.MemberCommand.Assign.Move;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.status.TakeoverOutlook;
 import dev.shardlog.log.Segment;

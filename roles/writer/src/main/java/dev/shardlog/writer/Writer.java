@@ -1,6 +1,5 @@
 package dev.shardlog.writer;
 
-import dev.shardlog.cluster.status.DryAppend;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -10,6 +9,7 @@ import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.detour.NodeDetourServer;
 import dev.shardlog.cluster.status.AskUnwritable;
+import dev.shardlog.cluster.status.DryAppend;
 import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.log.Batch;
 import dev.shardlog.log.ChainReader;

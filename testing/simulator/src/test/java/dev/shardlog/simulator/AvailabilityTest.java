@@ -1,6 +1,5 @@
 package dev.shardlog.simulator;
 
-import java.util.function.Predicate;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,8 +172,11 @@ final class AvailabilityTest {
         var _ = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(100));
         scene.runMillis(6000);
         String owner = scene.owner(0);
-        Predicate<SimBucket.Call> data = call -> call.verb() == SimBucket.Verb.PUT && call.key().startsWith(prefix);
-        var _ = refuses ? scene.cluster.bucket().refuse(data) : scene.cluster.bucket().hold(data);
+        Predicate<SimBucket.Call> data =
+                call -> call.verb() == SimBucket.Verb.PUT && call.key().startsWith(prefix);
+        var _ = refuses
+                ? scene.cluster.bucket().refuse(data)
+                : scene.cluster.bucket().hold(data);
 
         for (int second = 0; second < 60; second++) {
             scene.runMillis(1000);

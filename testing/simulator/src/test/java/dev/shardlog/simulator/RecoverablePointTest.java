@@ -86,6 +86,23 @@ class RecoverablePointTest {
         assertThat(ageAfter(Duration.ofSeconds(8))).isGreaterThan(24_000);
     }
 
+    /** A real node repeats its role's last report, with new figures of its own. */
+    @Test
+    void indexersThatHaveJustWokenGiveNoAge() {
+        scene.ask("PUT /_log/settings", "{'archive':'off'}");
+        assertThat(ageAfter(Duration.ofSeconds(5))).isLessThan(2000);
+        scene.cluster
+                .names(Role.INDEXER)
+                .forEach(name -> scene.cluster.node(name).pause());
+        scene.world.runFor(Duration.ofSeconds(6));
+        scene.cluster
+                .names(Role.INDEXER)
+                .forEach(name -> scene.cluster.node(name).resume());
+
+        assertThat(reportAfter(Duration.ofSeconds(2)).isNull()).isTrue();
+        assertThat(ageAfter(Duration.ofSeconds(3))).isLessThan(2000);
+    }
+
     @Test
     void writesThatCameWhileTheIndexersSleptHaveTheirTrueAge() {
         scene.ask("PUT /_log/settings", "{'archive':'off'}");

@@ -12,8 +12,8 @@ import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.PauseWatch;
 import dev.shardlog.runtime.Presence;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps this run of a node in the cluster's list of members, and sends its heartbeats. Construct it on its loop. */
 public final class Membership implements Presence {
-    private static final Duration OLD_REPORT = Duration.ofSeconds(3);
 
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
@@ -36,7 +35,7 @@ public final class Membership implements Presence {
 
     private volatile Member self;
     private volatile Condition condition = Condition.STARTING;
-    private volatile long reportedNs;
+    private final PauseWatch pauses;
     private boolean listed;
     private boolean hasJoined;
     private boolean joining;
@@ -51,6 +50,7 @@ public final class Membership implements Presence {
     public Membership(Loop loop, MetadataClient metadata, Member node) {
 
         this.loop = loop;
+        this.pauses = new PauseWatch(loop);
         this.metadata = metadata;
         this.self = newRunOf(node.knowing(metadata.release().format()));
         metadata.relayAs(node.name());
@@ -87,12 +87,6 @@ public final class Membership implements Presence {
     @Override
     public void report(Condition now) {
         condition = now;
-        reportedNs = loop.nowNs();
-    }
-
-    /** After a pause, a heartbeat may leave before the next report, and its ages are then too low. */
-    private Condition latestCondition() {
-        return loop.hasElapsed(reportedNs, OLD_REPORT) ? condition.withUnsureAges() : condition;
     }
 
     private Member newRunOf(Member node) {
@@ -165,7 +159,8 @@ public final class Membership implements Presence {
     }
 
     private void beat() {
-        Condition said = metadata.withProblems(latestCondition());
+        pauses.tick();
+        Condition said = metadata.withProblems(pauses.passOn(condition));
         answeredNs.keySet().retainAll(metadata.members());
 
         for (Address member : listed ? metadata.members() : List.<Address>of()) {
