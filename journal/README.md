@@ -15,6 +15,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Ownership follows progress](ownership-follows-progress.md) | The metadata leader moves shards off a writer that cannot write |
 | [Draining a backlog](backlog.md) | The client sends the oldest writes first, in large entries, and does not resend what only queued |
 | [Pacing feeds](pacing-feeds.md) | A writer refuses what passes a window on its replicas' backlog, and senders resend |
+| [Surges](surges.md) | What goes far beyond the usual load waits in the writer, so that prices stay fresh |
 | [Reads without the metadata](reads-without-metadata.md) | The newest state of all writers and indexers stands in for the leader's |
 | [Falling back](fallback.md) | Each writer judges a silent backend for itself, and nothing is stored |
 | [Switch plans](switch-plans.md) | The metadata holds waves and a step number, and each coordinator times the soak |

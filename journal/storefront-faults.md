@@ -25,6 +25,20 @@
 
 **A mild overload of queries was not refused.** In the first run the median search waited a second for 19 s. The fifth that failed probably met the generator's limit of 2,000 unanswered queries. The cause is not known.
 
+## On quiet cores, with the [limit on surges](surges.md)
+
+"16" is half of a machine whose other half was overloaded.
+
+| Scenario | Cores | Result |
+|---|---|---|
+| `feed-flood.json`, three runs | 32 | Prices 78, 82 and 81. Query p99 **3.7, 3.1 and 3.7 times the usual.** All else passed |
+| `lagging-copy.json` | 16 | Passed. Nothing was paced, it caught up in 7.3 s, and write p99 was 19 |
+| `refresh-in-backlog.json` | 16 | Passed. Refreshes took up to 2,138 |
+| `catching-up.json` | 16 | Caught up in 20 s. Longest write **1,595**, p99 **686** |
+
+`catching-up.json` took 10 cores before its readers began, and 13 or more with them. No thread of a service or of the store was saturated, and the generator ran up to 85 ms late, so the machine was probably full.
+A share for reads would gain little there: to pass, they must go at four times the rate of writes, and they went at five. It has not been run on 32 cores, nor with 1,024 shards on quiet ones.
+
 ## A slow start for feeds, not kept
 
 Each writer took 1,000 writes at once, and then 3,000 a second plus 1.3 times its recent rate. What a stall had kept back could follow at once. Only feeds were refused.
