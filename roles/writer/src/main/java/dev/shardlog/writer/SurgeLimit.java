@@ -6,7 +6,7 @@ package dev.shardlog.writer;
  * more. The rest passes while the copies apply it promptly. See journal/surges.md.
  *
  * <pre>
- * learning  it has seen no steady load, so there is nobody to protect, and no limit
+ * learning  there is no limit, since it has seen no steady load, or one that keeps the partition busy
  * watching  a token bucket takes the usual load and its bursts
  * limiting  the bucket ran out. The rate follows the copies' delay, until nothing has had to wait for a while
  * </pre>
@@ -26,6 +26,9 @@ final class SurgeLimit {
     private static final double STALLED_SHARE = 0.5;
 
     private static final double HEAVY_RATE = 1 << 20;
+
+    /** A partition with so much usual load needs all its speed to work off a backlog, and a short delay costs some of that. */
+    private static final double BUSY_RATE = 8 << 20;
 
     /** These three are in terms of the usual load. */
     private static final double FIRST_FACTOR = 1.5;
@@ -184,6 +187,7 @@ final class SurgeLimit {
             usualRate *= ownedShare / share;
         } else if (unguided
                 || ownedShare > share
+                || usualRate > share * BUSY_RATE
                 || seconds(nowNs - takenNs) > LONGEST_SILENCE_S
                 || (recentRate < STALLED_SHARE * usualRate && usualRate > share * HEAVY_RATE)) {
             activeSeconds = 0;

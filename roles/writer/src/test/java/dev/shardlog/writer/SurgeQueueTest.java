@@ -119,8 +119,8 @@ class SurgeQueueTest {
     }
 
     @Test
-    void aFloodOnTopOfAHeavyLoadSettlesToAShortDelay() {
-        send(SPEED / 3, 20);
+    void aFloodOnTopOfASteadyLoadSettlesToAShortDelay() {
+        send(SPEED / 10, 20);
         send(3 * SPEED, 15);
         first.worstDelayMs = 0;
         assertThat(send(3 * SPEED, 60)).isGreaterThan(SPEED * 95L / 100);
@@ -155,20 +155,27 @@ class SurgeQueueTest {
     }
 
     @Test
-    void whatAStallKeptBackFollowsAtOnce() {
+    void aBusyPartitionTakesItsBurstsAtOnce() {
         send(SPEED / 2, 20);
-        send(SPEED / 20, 4);
-        send(5 * SPEED / 2, 1);
+        send(3 * SPEED, 2);
+        assertThat(heldBack).isZero();
+    }
+
+    @Test
+    void whatAStallKeptBackFollowsAtOnce() {
+        send(SPEED / 8, 20);
+        send(SPEED / 100, 8);
+        send(SPEED, 1);
         assertThat(heldBack).isZero();
     }
 
     @Test
     void theUsualLoadIsFreeAgainAfterASurgeThoughTheCopiesHaveBecomeSlow() {
-        send(SPEED / 2, 20);
+        send(SPEED / 10, 20);
         copies.forEach(copy -> copy.latencyMs = 250);
         send(3 * SPEED, 2);
         assertThat(queue.limit.isLimiting()).isTrue();
-        send(SPEED / 2, 4);
+        send(SPEED / 10, 4);
         assertThat(queue.limit.isLimiting()).isFalse();
     }
 
