@@ -38,3 +38,4 @@ A write's outcome rests on its own document, but for these:
 - After the outage, gets of that shard wait until its log has been read again. That was not timed for a long outage.
 
 **Tests.** `OvertakingTest` compares outcomes, gets, searches, rejections and digests with a twin that applies in order. `MetadataOutageTest.anAppendWithANewFieldHoldsUpNoOtherIndex` failed before.
+`OvertakingLimitsTest` has the drop, the full shard and the gap. On real processes, the outside checker's `outages 9122` and `new-field-in-outage`, which had both failed, each passed in one run.

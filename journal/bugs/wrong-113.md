@@ -16,4 +16,5 @@ The indexers' age also counts only while every partition has a replica that answ
 
 **A third form.** Metadata members that woke from 12 s served the reports from before. For 3 s after a pause they now mark every age as a lower bound (`membersThatHaveSleptGiveNoAgeFromBefore`).
 A node does the same with its own reports. `ProcessFigures` had repeated the one from before the pause as new, in 3 of 9 wakings.
-Once, for 0.1 s after a service that could not archive had died, the age was 19 s for 65. That was not traced.
+Once, for 0.1 s after a service that could not archive had died, the age was 19 s for 65. Its shards were then in nobody's figure. The services' age now counts only while their reports cover every shard
+(`theAgeOfAServiceThatDiesIsNotForgottenBeforeAnotherHasItsShards`), and the leader adds to each age how long ago it heard it. An instant in place of an age would need the nodes' clocks to agree.

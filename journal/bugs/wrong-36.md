@@ -15,5 +15,5 @@ Rounded codes are told in any spelling. One object with no id is refused if it i
 
 **Test.** `MisreadingTest.amountsAndTimesThatStayTextGetANote` and the five after it; `LoaderTest.silentIndexersAreWaitedForOnceAndDoNotStopTheLoad`.
 
-A later tester found three more, which those tests now have: `4.006381334e+12`, a zone's name within a time, and an object of products by id beside a count.
+A later tester found four more, which those tests now have: `/Date(1769853600000)/`, `4.006381334e+12`, a zone's name within a time, and an object of products by id beside a count.
 Nine or ten decimals count as rounded only with a `+`, since Java writes exact numbers that way without one.

@@ -18,3 +18,4 @@ rules, so it cannot change. The names of zones depend on each JVM's tables, so r
 
 A later tester found that `_update` keeps `42.50` where OpenSearch respells it, which is now listed too. And `date_histogram` put the year 99,999,999 in 73,071,226, its bound against overflow.
 That bound is now 11,000 years short of the last date there is (`DateRoundingTest`).
+A query that indexers parse again reached them with `1e2` as `1E+2` (`NumbersTest`). The whole number `-0` is a listed difference.

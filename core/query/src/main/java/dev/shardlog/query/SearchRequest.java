@@ -80,7 +80,7 @@ record SearchRequest(
         List<Search.Scope> scopes = scopes(readers, queries, memory);
         SearchPlan plan = new SearchPlan(
                 mappings.stream().mapToLong(Mapping::version).toArray(),
-                Json.write(queries),
+                Json.writeAsSpelled(queries),
                 columns,
                 nowMillis,
                 readers.stream().anyMatch(QueryParser::hasLeftUnread),

@@ -87,6 +87,9 @@ public record Condition(
     /** How far an object-log service's copy of the brokers' log is behind, at most. Absent under {@code archive=off}. */
     public static final String LOG_ARCHIVE_LAG_MILLIS = "log_archive_lag_millis";
 
+    /** How many shards that figure of a service is for. */
+    public static final String LOG_ARCHIVE_SHARDS = "log_archive_shards";
+
     /** The age of the oldest write of an indexer's partitions that no bucket has, in a segment on objects or in a snapshot. */
     public static final String RECOVERABLE_AGE_MILLIS = "recoverable_age_millis";
 
@@ -138,6 +141,15 @@ public record Condition(
 
     public boolean ready() {
         return waitingFor.isEmpty();
+    }
+
+    /** The report as it stands so much later, if nothing has been saved since. */
+    public Condition olderBy(long millis) {
+        return with(
+                Stream.of(RECOVERABLE_AGE_MILLIS, LOG_ARCHIVE_LAG_MILLIS)
+                        .filter(figures::containsKey)
+                        .collect(Collectors.toMap(age -> age, age -> figures.getOrDefault(age, 0L) + millis)),
+                List.of());
     }
 
     /** For a report that is passed on late, whose ages are then too low. */

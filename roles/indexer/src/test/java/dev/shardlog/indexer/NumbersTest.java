@@ -132,4 +132,15 @@ class NumbersTest {
                 .at("/aggregations/all/value")
                 .doubleValue();
     }
+
+    @Test
+    void aDecimalInAQueryStringKeepsItsSpellingOnTheIndexers() {
+        Rig spelled = new Rig(1, 1, 1).startAll();
+        spelled.create("codes", "{\"code\":{\"type\":\"keyword\"}}");
+        spelled.append(Write.upsert("codes", "1", "{\"code\":\"1e2\"}"));
+        spelled.refresh("codes");
+
+        assertThat(spelled.count("codes", "{\"query_string\":{\"query\":1e2,\"fields\":[\"code\"]}}"))
+                .isOne();
+    }
 }

@@ -75,7 +75,9 @@ final class FailureDetector {
         for (Member member : feed.state().members().values()) {
             Condition heard = heartbeats.of(member).condition();
             if (member.up() && heard != null) {
-                conditions.put(member.name(), pauses.passOn(heard));
+                Duration silence =
+                        Duration.ofNanos(loop.awakeNs() - heartbeats.of(member).heardNs());
+                conditions.put(member.name(), pauses.passOn(heard.olderBy(silence.toMillis())));
             }
         }
         return conditions;

@@ -104,6 +104,30 @@ class RecoverablePointTest {
     }
 
     @Test
+    void theAgeOfAServiceThatDiesIsNotForgottenBeforeAnotherHasItsShards() {
+        String failing = scene.cluster.add(Role.OBJECT_LOG);
+        scene.world.runFor(Duration.ofSeconds(35));
+        scene.cluster
+                .bucket()
+                .refuse(call -> call.node().equals(failing) || call.key().startsWith(SnapshotPointers.PREFIX));
+        scene.feedFor("shop", 5);
+        assertThat(ageAfter(Duration.ofSeconds(45))).isGreaterThan(45_000);
+        var _ = scene.world
+                .wires()
+                .hold(message -> message.answer()
+                        && message.from().startsWith("metadata")
+                        && message.to().equals("object-log-1"));
+        scene.cluster.node(failing).kill();
+
+        for (int look = 0; look < 40; look++) {
+            JsonNode age = reportAfter(Duration.ofMillis(50));
+            assertThat(age.isNull() || age.longValue() > 45_000)
+                    .as("the age %s", age)
+                    .isTrue();
+        }
+    }
+
+    @Test
     void writesThatCameWhileTheIndexersSleptHaveTheirTrueAge() {
         scene.ask("PUT /_log/settings", "{'archive':'off'}");
 

@@ -132,6 +132,7 @@ public final class SparePacker {
                 .orElse(0);
         Map<String, Long> figures = new TreeMap<>();
         figures.put(Condition.LOG_ARCHIVE_LAG_MILLIS, Duration.ofNanos(lagNs).toMillis());
+        figures.put(Condition.LOG_ARCHIVE_SHARDS, (long) shards.size());
         if (!isDealt || shards.values().stream().anyMatch(copy -> !copy.wasWhole)) {
             figures.put(Condition.LOG_ARCHIVE_LAG_MILLIS + Condition.UNSURE, 1L);
         }

@@ -14,6 +14,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** Reads requests strictly, and writes answers. */
 public final class Json {
@@ -109,6 +110,24 @@ public final class Json {
 
     public static byte[] write(JsonNode json) {
         return MAPPER.writeValueAsBytes(json);
+    }
+
+    /** For a tree that is read again: its decimals keep their spelling, which a query may take as text. */
+    public static byte[] writeAsSpelled(JsonNode json) {
+        return write(withRawDecimals(json));
+    }
+
+    private static JsonNode withRawDecimals(JsonNode json) {
+        if (json.isObject()) {
+            ObjectNode copy = object();
+            json.forEachEntry((name, value) -> copy.set(name, withRawDecimals(value)));
+            return copy;
+        }
+        if (json.isArray()) {
+            return MAPPER.createArrayNode()
+                    .addAll(json.valueStream().map(Json::withRawDecimals).toList());
+        }
+        return json.isBigDecimal() ? MAPPER.getNodeFactory().rawValueNode(new RawValue(json.asString())) : json;
     }
 
     public static boolean flag(JsonNode parent, String name, boolean otherwise) {

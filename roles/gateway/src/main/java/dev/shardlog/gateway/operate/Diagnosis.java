@@ -221,10 +221,15 @@ final class Diagnosis {
                 .filter(node -> node.liveness().equals("up"))
                 .map(Status.NodeView::figures)
                 .toList();
+        long copiedShards = figures.stream()
+                .mapToLong(each -> each.getOrDefault(Condition.LOG_ARCHIVE_SHARDS, 0L))
+                .sum();
         return exposedMillis(
                         figures,
                         age -> highest(figures, age + Condition.UNSURE).isEmpty()
-                                && (status.unsearchable().isEmpty() || !age.equals(Condition.RECOVERABLE_AGE_MILLIS)))
+                                && (age.equals(Condition.RECOVERABLE_AGE_MILLIS)
+                                        ? status.unsearchable().isEmpty()
+                                        : copiedShards >= status.shards()))
                 .map(age -> Math.max(
                         age, highest(figures, Condition.ARCHIVE_LAG_MILLIS).orElse(0L)))
                 .orElse(null);

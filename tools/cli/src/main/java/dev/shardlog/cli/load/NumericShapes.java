@@ -38,8 +38,8 @@ final class NumericShapes {
     /** Words that can stand between the numbers of a time. */
     private static final Set<String> TIME_WORDS = Stream.concat(
                     Stream.of(
-                            "t", "h", "at", "de", "st", "nd", "rd", "th", "am", "pm", "utc", "gmt", "年", "月", "日", "년",
-                            "일"),
+                            "date", "t", "h", "at", "de", "st", "nd", "rd", "th", "am", "pm", "utc", "gmt", "年", "月",
+                            "日", "년", "일"),
                     Stream.of("en de fr es it pt nl sv da no fi pl cs hu ro tr ru uk el id ko".split(" "))
                             .map(language -> DateFormatSymbols.getInstance(Locale.of(language)))
                             .flatMap(names -> Stream.of(

@@ -94,6 +94,7 @@ class MisreadingTest implements RowSink {
             31. März 2026                   | 2. Oktober 2025
             Sat, 31 Jan 2026 10:00:00 +0100 | Sun, 02 Nov 2025 23:15:00 GMT
             Sat Jan 31 10:00:00 CET 2026    | Sun Jul 06 23:15:00 CEST 2025
+            /Date(1769853600000)/           | /Date(1762125300000+0100)/
             2026年1月31日                    | 2025年11月2日
             2026-01-31                      | 0000-00-00
             2026-01-31                      | 46053
