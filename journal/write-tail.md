@@ -51,4 +51,4 @@ What the shorter warm-up costs a new cluster's first searches was not measured.
 | Before | 361 | 495 |
 | **After** | 230 | 279 |
 
-Services still have no warm-up but the [lead-in](lead-in.md), and snapshots still share the stores. Nothing was run at full size.
+It also fixed the object log's half of [hang-16](bugs/hang-16.md), whose file had named this cause all along. Services still have no warm-up but the [lead-in](lead-in.md), and snapshots still share the stores. Nothing was run at full size.

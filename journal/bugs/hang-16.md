@@ -1,6 +1,6 @@
 # hang-16: two limits of the overload tests are missed
 
-**Open.** Both causes are known, and only speed work would remove them. Found by restoring the limits that [test-3](test-3.md) lists.
+**Open** for brokers, where only speed work would remove the cause. Fixed for the object log. Found by restoring the limits that [test-3](test-3.md) lists.
 
 | Test | Limit | Simulated result | Cause |
 |---|---|---|---|
@@ -8,6 +8,6 @@
 | `OverloadTest.noWaitPassesHalfASecondOnceTheOverloadIsOver` | No wait of 500 ms, from 5 s after twice the load | 548 ms | Not the overload. Every 6 s the services store a window and read it back, which saturates loops that are 20 times slower than real ones for half a second |
 
 The second was first blamed on the bucket's slowest puts. But waits of 400 to 510 ms come with each window when every put takes 80 ms and there has been no overload, and none passes 260 ms when work is free.
-Pacing the windows would spread that work. For the first, brokers would have to skip queued appends that a cut has made needless, or a new segment would have to take over the old one's blocks.
+[Pacing the windows](../write-tail.md#on-objects) fixed it: the longest wait fell from 490 to 216 ms before an overload, and from 525 to 230 after one. For the first, brokers would have to skip queued appends that a cut has made needless, or a new segment would have to take over the old one's blocks.
 
-Both are expected to fail. The looser forms stay beside them, to catch anything worse.
+The first is expected to fail. The looser forms stay beside them, to catch anything worse.

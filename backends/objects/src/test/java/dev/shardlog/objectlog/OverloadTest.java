@@ -7,7 +7,6 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.testkit.Cpu;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.OverloadTrial;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
@@ -72,7 +71,6 @@ class OverloadTest {
     }
 
     @Test
-    @KnownBug(id = "hang-16", failsWith = "the longest wait after the overload")
     void noWaitPassesHalfASecondOnceTheOverloadIsOver() {
         trial.run(2 * findBestGoodput(), Duration.ofSeconds(10));
 
