@@ -86,7 +86,7 @@ class ReadAdmissionTest {
 
         assertThat(results.stream().filter(Result::served).count()).isGreaterThan((long) (0.85 * 5 * 2000));
         assertThat(results.stream().mapToDouble(Result::tookMs).max().orElseThrow())
-                .isLessThan(100);
+                .isLessThan(50);
         assertThat(results.stream().filter(result -> result.token().equals("shop")))
                 .allMatch(Result::served);
     }

@@ -13,8 +13,8 @@ import java.util.Map;
 public final class ReadAdmission {
     private static final Duration TICK = Duration.ofMillis(25);
 
-    /** From one tick to the next. In an overload, the rest of a turn that has taken so long only refuses. */
-    private static final Duration LATE = Duration.ofMillis(50);
+    /** A refusal may wait for two turns, and for the replies to what they admitted. So an overload's turns are shorter. */
+    private static final Duration TICK_IN_OVERLOAD = Duration.ofMillis(10);
 
     /** So many late ticks in a row are an overload. Fewer may be a pause, and the burst after it. */
     private static final int LATE_TICKS = 4;
@@ -40,6 +40,7 @@ public final class ReadAdmission {
 
     private double usualReads;
 
+    private Duration period = TICK;
     private long tickedNs;
     private int lateTicks;
     private long overloadEndsNs;
@@ -50,7 +51,7 @@ public final class ReadAdmission {
 
         this.tickedNs = loop.nowNs();
         this.overloadEndsNs = tickedNs;
-        loop.every(TICK, this::tick);
+        loop.schedule(period, this::tick);
     }
 
     public RouteTable.Endpoint guarding(RouteTable.Endpoint reads) {
@@ -81,7 +82,7 @@ public final class ReadAdmission {
     }
 
     private void tick() {
-        usualReads += (reads - usualReads) / 4;
+        usualReads += ((double) reads * TICK.toNanos() / period.toNanos() - usualReads) / 4;
         reads = 0;
         long all = costs.values().stream().mapToLong(Long::longValue).sum();
         lateTicks = isLate() && all >= BUSY_BYTES ? lateTicks + 1 : 0;
@@ -92,10 +93,13 @@ public final class ReadAdmission {
         evenCost = all / Math.max(1, costs.size());
         costs.replaceAll((token, cost) -> cost / 2);
         costs.values().removeIf(cost -> cost == 0);
+        period = isOverloaded() ? TICK_IN_OVERLOAD : TICK;
+        loop.schedule(period, this::tick);
     }
 
+    /** In an overload, the rest of such a turn only refuses. */
     private boolean isLate() {
-        return loop.hasElapsed(tickedNs, LATE);
+        return loop.hasElapsed(tickedNs, period.multipliedBy(2));
     }
 
     /** No tick runs in a long turn, so that does not end an overload. */

@@ -24,6 +24,9 @@ public final class LoadClients implements AutoCloseable {
     /** How long after the load a write may still finish. */
     public static final Duration PATIENCE = Duration.ofSeconds(60);
 
+    /** One client's connections have one thread, which must not be what is overloaded. */
+    private static final int ASKERS_IN_OVERLOAD = 3;
+
     private static final int OVERHEAD_BYTES_PER_WRITE = 400;
     /** An open-loop client cannot push back on its users, so the run's own bound is the only one. */
     private static final ProducerOptions UNBOUNDED =
@@ -50,9 +53,11 @@ public final class LoadClients implements AutoCloseable {
         this.stage = stage;
         this.connector = connector;
         this.zones = zones;
-        this.askers = zones.size() == 1
+        Scenario.Queries queries = stage.scenario().queries();
+        int count = zones.size() * (queries == null || queries.timesBest() == null ? 1 : ASKERS_IN_OVERLOAD);
+        this.askers = count == 1
                 ? List.of(stage.api())
-                : IntStream.range(0, zones.size())
+                : IntStream.range(0, count)
                         .mapToObj(zone -> newClient(zone).http())
                         .toList();
         this.errandsClient = newClient(0);

@@ -33,6 +33,7 @@ import tools.jackson.databind.JsonNode;
 /** Open-loop gets and searches, and the probes that time how soon a search finds a write. */
 public final class Queries {
     private static final int MOST_IN_FLIGHT = 2_000;
+    private static final int MOST_IN_FLIGHT_IN_OVERLOAD = 20_000;
     private static final double PROBES_PER_S = 20;
     private static final double PROBE_POLL_S = 0.05;
     private static final int PROBES_PER_POLL = 2_000;
@@ -58,7 +59,6 @@ public final class Queries {
     private final List<Waits> visible;
     private final List<Waits> changeVisible;
     private final ChangeProbes changes;
-    private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
     /** The probes that no search has found yet, by number. */
     private final NavigableMap<Long, Probe> unseen = new ConcurrentSkipListMap<>();
 
@@ -166,6 +166,8 @@ public final class Queries {
         SplittableRandom random = stage.random("queries");
         Weighted kinds = new Weighted(shares(spec.mix()));
         Catalog catalog = stage.workload().catalog();
+        int most = spec.timesBest() == null ? MOST_IN_FLIGHT : MOST_IN_FLIGHT_IN_OVERLOAD;
+        Semaphore room = new Semaphore(most);
         int asked = 0;
         double endS = stage.scenario().durationS();
         QueryTimes times = new QueryTimes(spec, endS, stage.part().count());
@@ -184,7 +186,7 @@ public final class Queries {
             if (!room.tryAcquire()) {
                 // The cluster has not refused it.
                 failures.record(dueS, Double.POSITIVE_INFINITY, 1);
-                fail(own, dueS, MOST_IN_FLIGHT + " queries were unanswered");
+                fail(own, dueS, most + " queries were unanswered");
                 continue;
             }
             HttpApi api = traffic.asker(asked++);
@@ -205,7 +207,7 @@ public final class Queries {
                 }
             });
         }
-        room.acquire(MOST_IN_FLIGHT);
+        room.acquire(most);
     }
 
     /** Returns when the write was acknowledged, which is when its get falls due. */
