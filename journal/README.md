@@ -98,6 +98,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Autocomplete, and shop platforms](shop-platforms.md) | Completions in plain postings, and the share of platforms' requests that work |
 | [Feeds in and out](feeds.md) | Shards keep a name's last two sequences, an export copies the table, and old changes are replayed |
 | [Scrolls](scrolls.md) | A snapshot under a live feed, and where its cursor lives |
+| [A window of searches](search-window.md) | Why an overload went unrefused and then swung, and what does not grow with the load |
 | [Overload of searches](search-overload.md) | Gateways refuse early, and tokens share the lanes |
 | [Inverting a batch](batch-inversion.md) | A counting sort builds each refresh's segment, in place of Lucene's inverter |
 | [The format of segments](segment-format.md) | Postings of its own and a radix sort halve inverting, and cut merging to a third |

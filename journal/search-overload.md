@@ -20,7 +20,7 @@ come from reading the code, and the last two were then seen in a simulation of t
 The second row was a surprise. A gateway forgot the backlog of a replica that it avoided, took it for idle, and admitted everything until its first answer came, 1.5 s later.
 The first second or two of a sudden overload still lose up to a second's work.
 
-A limit on each gateway's searches in flight was not built: at full size a gateway has about one, so the limit would be too coarse.
+A limit on each gateway's searches in flight was not built: at full size a gateway has about one, so the limit would be too coarse. [It has since replaced this design](search-window.md).
 
 **A gateway's own loop.** Refusing a share that follows the lateness of its timers swung between long turns and idleness, and served 75% of what it could. Refusing
 whatever comes after a turn's first 50 ms serves 91%, and no read or refusal takes over 91 ms.

@@ -23,7 +23,7 @@
 | `worst-day.json` | Own | Longest writes **8,249**, 562, 596, **1,098**, **1,097** and **10,125**, and **1.06** attempts a write |
 | `search-flood.json` at `c4527c60` | Own, late | **12% of queries failed,** some before the flood, and feeds were paced. Its six indexers do not fit these cores |
 
-**A mild overload of queries was not refused.** In the first run the median search waited a second for 19 s. The fifth that failed probably met the generator's limit of 2,000 unanswered queries. The cause is not known.
+**A mild overload of queries was not refused.** In the first run the median search waited a second for 19 s. The fifth that failed probably met the generator's limit of 2,000 unanswered queries. [The queue stood in the client](search-window.md).
 
 ## On quiet cores, with the [limit on surges](surges.md)
 

@@ -6,7 +6,7 @@ import java.time.Duration;
 /**
  * How many of one token's searches a gateway may have under way. There is no limit until the indexers report an overload. Then
  * each search that ends makes room for one more, so the indexers neither idle nor drown while the limit is being found.
- * See journal/search-overload.md.
+ * See journal/search-window.md.
  *
  * <p>Each method takes the standing backlog of the busiest partition, where 1 is healthy and 0 is no overload.
  */

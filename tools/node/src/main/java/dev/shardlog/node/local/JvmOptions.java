@@ -20,6 +20,8 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
     /** With fewer, the indexers' compilers crowd out their work. */
     private static final int CORES_PER_INDEXER = 4;
 
+    private static final int LEAST_SHARE_OF_CORES = 8;
+
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_MIB_PER_WEIGHT = 1024;
     private static final long USUAL_MIB_PER_WEIGHT = 320;
@@ -61,6 +63,12 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
         }
         if (reserves && System.getProperty("os.name").equals("Linux")) {
             options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
+        }
+        if (role == Role.INDEXER && cores > LEAST_SHARE_OF_CORES) {
+            // Each would else start search workers for the whole machine, and in an overload they would crowd out every
+            // loop.
+            options.add("-XX:ActiveProcessorCount="
+                    + Math.max(LEAST_SHARE_OF_CORES, cores / Math.max(1, cluster.indexers())));
         }
         if (role == Role.OBJECT_LOG) {
             // Its caches fill the old generation quickly, and G1 looks for garbage again only after this many pauses.

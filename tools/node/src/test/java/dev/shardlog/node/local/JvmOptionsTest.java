@@ -25,6 +25,16 @@ final class JvmOptionsTest {
                 .contains("-XX:CICompilerCount=6", "-XX:MaxInlineLevel=9");
     }
 
+    @Test
+    void indexersShareTheCores() {
+        JvmOptions machine = new JvmOptions(32, 128L << 30, Map.of());
+
+        assertThat(machine.of(Role.INDEXER, ClusterOptions.DEFAULT.with(Map.of("indexers", 2))))
+                .contains("-XX:ActiveProcessorCount=16");
+        assertThat(machine.of(Role.INDEXER, ClusterOptions.DEFAULT.with(Map.of("indexers", 24))))
+                .contains("-XX:ActiveProcessorCount=8");
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"WRITER", "INDEXER"})
     void aSmallHeapOfTheUsersChoiceStartsQuietlyOnALargeMachine(Role role) throws IOException, InterruptedException {
