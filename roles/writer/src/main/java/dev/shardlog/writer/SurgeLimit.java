@@ -17,7 +17,10 @@ final class SurgeLimit {
     /** A write costs its copies as much as this much text. */
     static final int WRITE_BYTES = 512;
 
+    /** Only seconds with writes count. */
     private static final int LEARNING_SECONDS = 5;
+
+    private static final int LONGEST_STALL_SECONDS = 12;
     private static final double RECENT_S = 1;
     private static final double USUAL_FADES_S = 10;
     private static final double LONGEST_SILENCE_S = 30;
@@ -66,7 +69,7 @@ final class SurgeLimit {
     private static final double UNGUIDED_S = 1.2;
 
     private double share = 1;
-    private int activeSeconds;
+    private int secondsToLearn = LEARNING_SECONDS;
     private boolean limiting;
     private double tokens;
     private double rate;
@@ -112,7 +115,7 @@ final class SurgeLimit {
         taken += (double) load;
         takenSinceNeeded += (double) load;
         takenNs = nowNs;
-        if (activeSeconds >= LEARNING_SECONDS && (fromFeed || !limiting)) {
+        if (secondsToLearn == 0 && (fromFeed || !limiting)) {
             tokens -= (double) load;
         }
         if (tokens < 0 && !limiting) {
@@ -170,10 +173,10 @@ final class SurgeLimit {
         double stepS = seconds(Math.max(1, nowNs - updatedNs));
         updatedNs = nowNs;
         // A flood must not become usual while it empties the bucket.
-        double mostLearnt = limiting || activeSeconds < LEARNING_SECONDS ? Double.MAX_VALUE : firstRate();
+        double mostLearnt = limiting || secondsToLearn > 0 ? Double.MAX_VALUE : firstRate();
         recentRate += (Math.min(mostLearnt, taken / stepS) - recentRate) * (1 - fade(stepS, RECENT_S));
         if (taken > 0 && seconds(nowNs - countedSecondNs) >= 1) {
-            activeSeconds = Math.min(LEARNING_SECONDS, activeSeconds + 1);
+            secondsToLearn = Math.max(0, secondsToLearn - 1);
             countedSecondNs = nowNs;
         }
         taken = 0;
@@ -185,21 +188,24 @@ final class SurgeLimit {
         }
         if (limiting) {
             usualRate *= ownedShare / share;
-        } else if (unguided
-                || ownedShare > share
-                || usualRate > share * BUSY_RATE
-                || seconds(nowNs - takenNs) > LONGEST_SILENCE_S
+        } else if (usualRate > share * BUSY_RATE
                 || (recentRate < STALLED_SHARE * usualRate && usualRate > share * HEAVY_RATE)) {
-            activeSeconds = 0;
-            recentRate = 0;
-            usualRate = 0;
+            learnAnew(LONGEST_STALL_SECONDS);
+        } else if (unguided || ownedShare > share || seconds(nowNs - takenNs) > LONGEST_SILENCE_S) {
+            learnAnew(LEARNING_SECONDS);
         } else {
             usualRate = Math.max(recentRate, usualRate * fade(stepS, USUAL_FADES_S));
         }
         share = ownedShare;
-        if (ends || activeSeconds < LEARNING_SECONDS) {
+        if (ends || secondsToLearn > 0) {
             tokens = burst();
         }
+    }
+
+    private void learnAnew(int seconds) {
+        secondsToLearn = Math.max(secondsToLearn, seconds);
+        recentRate = 0;
+        usualRate = 0;
     }
 
     private void refill(long nowNs) {
