@@ -87,14 +87,15 @@ final class SpareTurnsTest {
         }
 
         @Override
-        public List<Part> partsOf(int shard) {
-            return LongStream.rangeClosed(firstSegment, seconds / segmentSeconds)
+        public CompletableFuture<Parts> partsOf(int shard) {
+            List<Part> parts = LongStream.rangeClosed(firstSegment, seconds / segmentSeconds)
                     .mapToObj(number -> {
                         SegmentId id = new SegmentId(shard, 1, (int) number);
                         return new Part(
                                 id, Math.min(segmentSeconds, seconds - number * segmentSeconds), new Blocks(id));
                     })
                     .toList();
+            return completedFuture(new Parts(parts, true));
         }
 
         @Override

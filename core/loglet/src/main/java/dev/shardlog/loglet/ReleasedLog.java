@@ -10,6 +10,9 @@ public interface ReleasedLog {
     /** @param length every offset below it is durable, and is part of the log whatever happens next */
     record Part(SegmentId id, long length, Loglet loglet) {}
 
+    /** @param complete whether they surely have every write that was released before they were asked for */
+    record Parts(List<Part> oldestFirst, boolean complete) {}
+
     /** Whether a copy is wanted now. */
     boolean isWanted();
 
@@ -21,8 +24,7 @@ public interface ReleasedLog {
     /** The cluster's time. */
     long nowMicros();
 
-    /** Oldest first. */
-    List<Part> partsOf(int shard);
+    CompletableFuture<Parts> partsOf(int shard);
 
     /** The ended ones that their backend has kept for long enough, oldest first. */
     List<Part> agedOf(int shard);

@@ -3,10 +3,12 @@ package dev.shardlog.writer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.reader.ClaimTails;
 import dev.shardlog.reader.ConfirmTails;
 import dev.shardlog.reader.Fetch;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
@@ -67,6 +69,14 @@ final class TailServer {
             }
         }
         return new ClaimTails.Claims(claims);
+    }
+
+    StoredTails.Released markOf(int shard) {
+        ShardLog log = shards.writableLog(shard);
+        if (log == null) {
+            throw Failure.retryable("this node does not write shard " + shard);
+        }
+        return new StoredTails.Released(log.mark(), log.tail());
     }
 
     /** Call when any tail or mark may have moved. */

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.cluster.detour.NodeDetourServer;
 import dev.shardlog.cluster.status.AskUnwritable;
 import dev.shardlog.cluster.status.DryAppend;
@@ -111,6 +112,7 @@ public final class Writer {
         served.serve(AskUnwritable.class, asked -> completedFuture(silentShards()));
         served.serve(Fetch.class, tails::fetch);
         served.serve(ConfirmTails.class, tails::confirm);
+        served.serve(StoredTails.AskMark.class, asked -> completedFuture(tails.markOf(asked.shard())));
         served.serve(ClaimTails.class, asked -> completedFuture(tails.claim(asked.shards())));
         served.serve(
                 Routes.Lookup.class,

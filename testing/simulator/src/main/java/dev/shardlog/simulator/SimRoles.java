@@ -141,7 +141,7 @@ final class SimRoles {
         ObjectLog service = new ObjectLog(
                 node, network, recoverable, new BackendRegistry(metadata, backend), recoverable.presence(), OBJECT_LOG);
         if (backend.equals(SimCluster.OBJECTS)) {
-            service.keepSpareOf(new BrokersLog(node, metadata, presence, backends), SPARE_PERIOD);
+            service.keepSpareOf(new BrokersLog(node, network, metadata, presence, backends), SPARE_PERIOD);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
+import dev.shardlog.objectlog.format.Keys;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -164,6 +165,17 @@ class RecoverablePointTest {
 
         refusal.lift();
         assertThat(ageAfter(Duration.ofMinutes(2))).isLessThan(2000);
+    }
+
+    @Test
+    void byDefaultTheAgeGrowsUntilAPackHasTheWrites() {
+        assertThat(ageAfter(Duration.ofSeconds(5))).isLessThan(2000);
+        scene.cluster.bucket().refuse(call -> call.key().startsWith(SnapshotPointers.PREFIX));
+        var refusal = scene.cluster.bucket().refuse(call -> call.key().startsWith(Keys.SPARES));
+        scene.feedFor("shop", 2);
+        assertThat(ageAfter(Duration.ofSeconds(10))).isBetween(10_000L, 13_000L);
+        refusal.lift();
+        assertThat(ageAfter(Duration.ofSeconds(5))).isLessThan(2000);
     }
 
     @Test

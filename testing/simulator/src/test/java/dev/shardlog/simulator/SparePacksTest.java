@@ -12,6 +12,7 @@ import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.log.Gap;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.runtime.Condition;
@@ -170,6 +171,32 @@ final class SparePacksTest {
         start(scene, stopped);
         assertThat(gapStarts(scene)).containsExactly(6L);
         assertThat(scene.shard(0).chain().segments().getFirst().backend()).isEqualTo(OBJECTS);
+    }
+
+    @Test
+    void writesThatWereTakenWithoutTheMetadataAreCopiedToo() {
+        Scene scene = written(BROKERS, 0);
+        scene.cluster
+                .names(Role.METADATA)
+                .forEach(member -> scene.cluster.node(member).kill());
+        write(scene, 5);
+        loseEveryDisk(scene);
+        assertThat(gapStarts(scene)).containsExactly(6L);
+    }
+
+    @Test
+    void theLagGrowsWhileNobodySaysHowFarTheLogHasCome() {
+        Scene scene = written(BROKERS, 0);
+        var silence = scene.world
+                .wires()
+                .drop(message -> message.request() instanceof StoredTails.Vouch
+                        || message.request() instanceof StoredTails.AskMark);
+        write(scene, 1);
+        scene.runMillis(20_000);
+        assertThat(lagMillis(scene)).isGreaterThan(23_000);
+        silence.lift();
+        scene.runMillis(5000);
+        assertThat(lagMillis(scene)).isBetween(0L, 2000L);
     }
 
     @Test

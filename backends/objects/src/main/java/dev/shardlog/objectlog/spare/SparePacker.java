@@ -6,6 +6,7 @@ import dev.shardlog.bucket.CleanupFailures;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.ReleasedLog;
 import dev.shardlog.loglet.ReleasedLog.Part;
+import dev.shardlog.loglet.ReleasedLog.Parts;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.cleanup.PackSweeper;
 import dev.shardlog.objectlog.format.Keys;
@@ -23,6 +24,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -61,11 +63,12 @@ public final class SparePacker {
         boolean running;
         boolean failing;
 
-        /** The segments that its latest turn saw, and when that began. */
+        /** The segments that its latest turn saw. */
         @Nullable
         Set<SegmentId> seen;
 
-        long seenNs;
+        /** When that turn began, if it surely saw all. */
+        OptionalLong seenAllNs = OptionalLong.empty();
 
         /** The bucket has all that was released before this, or the shard was gained then. */
         long wholeAsOfNs;
@@ -232,20 +235,24 @@ public final class SparePacker {
 
     private CompletableFuture<Done> look(ShardCopy copy) {
         long startNs = loop.nowNs();
-        List<Part> parts = log.partsOf(copy.shard);
-        Set<SegmentId> ids = parts.stream().map(Part::id).collect(toCollection(TreeSet::new));
+        return Done.now()
+                .thenCompose(done -> log.partsOf(copy.shard))
+                .thenCompose(parts -> copyIfNeeded(copy, parts, startNs));
+    }
+
+    private CompletableFuture<Done> copyIfNeeded(ShardCopy copy, Parts parts, long startNs) {
+        Set<SegmentId> ids = parts.oldestFirst().stream().map(Part::id).collect(toCollection(TreeSet::new));
         Set<SegmentId> earlier = copy.seen;
-        long earlierNs = copy.seenNs;
+        OptionalLong earlierNs = copy.seenAllNs;
         copy.seen = ids;
-        copy.seenNs = startNs;
+        copy.seenAllNs = parts.complete() ? OptionalLong.of(startNs) : OptionalLong.empty();
         copy.lengths.keySet().forEach(sweeper::watch);
         copy.lengths.keySet().retainAll(ids);
         if (context.registry().retention().compareTo(period) < 0
                 && (earlier == null || Collections.disjoint(earlier, ids))) {
-            // Cleanup outruns the turns, so the log has nothing from before the last. If it stops, the next turn copies
-            // all.
-            if (earlier != null) {
-                copy.wholeAsOfNs = earlierNs;
+            // Cleanup has left nothing from before the last turn. If it stops, the next turn copies all.
+            if (earlierNs.isPresent()) {
+                copy.wholeAsOfNs = earlierNs.getAsLong();
                 copy.wasWhole = true;
             }
             copy.dueNs = startNs + period.toNanos() / 2;
@@ -257,15 +264,18 @@ public final class SparePacker {
     }
 
     /** A segment that cannot be read does not keep later ones from the bucket. */
-    private CompletableFuture<Done> catchUp(ShardCopy copy, List<Part> parts, long startNs) {
+    private CompletableFuture<Done> catchUp(ShardCopy copy, Parts parts, long startNs) {
         List<Failure> unread = new ArrayList<>();
         CompletableFuture<Done> all = Done.now();
-        for (Part part : parts) {
+        for (Part part : parts.oldestFirst()) {
             all = all.thenCompose(done -> pack(copy, part, unread));
         }
         return all.thenApply(done -> {
             if (!unread.isEmpty()) {
                 throw unread.getFirst();
+            }
+            if (!parts.complete()) {
+                throw Failure.retryable("it may have later writes");
             }
             copy.wholeAsOfNs = startNs;
             copy.wasWhole = true;

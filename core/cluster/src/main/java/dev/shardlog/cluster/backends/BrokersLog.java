@@ -1,11 +1,18 @@
 package dev.shardlog.cluster.backends;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.StoredTails.Released;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.ChainReader;
+import dev.shardlog.log.Mark;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Placement;
@@ -14,15 +21,22 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** What is released on brokers, by the metadata alone: recorded ends, and the {@link StoredTails} of open segments. It asks no writer. */
+/** What is released on brokers, by recorded ends, and for an open segment by its writer's mark or its {@link StoredTails}, so that either may be away. */
 public final class BrokersLog implements ReleasedLog {
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private final Loop loop;
+    private final Network network;
     private final Metadata metadata;
     private final Presence presence;
     private final Function<String, Backend> backends;
@@ -31,7 +45,10 @@ public final class BrokersLog implements ReleasedLog {
     private Map<SegmentId, Long> tails = Map.of();
     private long tailsVersion;
 
-    public BrokersLog(Loop loop, Metadata metadata, Presence presence, Function<String, Backend> backends) {
+    public BrokersLog(
+            Loop loop, Network network, Metadata metadata, Presence presence, Function<String, Backend> backends) {
+        this.loop = loop;
+        this.network = network;
         this.metadata = metadata;
         this.presence = presence;
         this.backends = backends;
@@ -68,19 +85,56 @@ public final class BrokersLog implements ReleasedLog {
     }
 
     @Override
-    public List<Part> partsOf(int shard) {
-        ClusterState state = ifCopying(shard);
-        return state.shard(shard).chain().segments().stream()
-                .filter(segment -> LogArchive.isCopied(state, segment))
-                .map(this::partOf)
-                .toList();
+    public CompletableFuture<Parts> partsOf(int shard) {
+        Member owner = ifCopying(shard).ownerOf(shard);
+        CompletableFuture<Optional<Released>> mark = owner == null
+                ? completedFuture(Optional.empty())
+                : ifAnswered(network.call(owner.address(), new StoredTails.AskMark(shard), PATIENCE));
+        CompletableFuture<Optional<ClusterState>> synced = metadata.reachable()
+                ? ifAnswered(loop.within(PATIENCE, "reading the metadata", metadata.sync()))
+                : completedFuture(Optional.empty());
+        return mark.thenCombine(synced, (told, fresh) -> {
+            ClusterState state = ifCopying(shard);
+            Chain chain = state.shard(shard).chain();
+            return new Parts(
+                    chain.segments().stream()
+                            .filter(segment -> LogArchive.isCopied(state, segment))
+                            .map(segment ->
+                                    partOf(segment, told.map(Released::mark).orElse(null)))
+                            .toList(),
+                    fresh.isPresent()
+                            && (chain.unended().stream()
+                                            .noneMatch(segment -> state.backend(segment.backend())
+                                                            .servedBy()
+                                                    == Role.BROKER)
+                                    || told.filter(latest -> isInChain(latest, chain))
+                                            .isPresent()));
+        });
+    }
+
+    /** Whether the mark is the present owner's, and no write below it lies in a segment that the chain has yet to take. */
+    private static boolean isInChain(Released released, Chain chain) {
+        Mark mark = released.mark();
+        Segment segment = chain.find(mark.segment());
+        return segment != null
+                && segment.checkpointed()
+                && segment.id().epoch() == chain.epoch()
+                && mark.position() == released.tail()
+                && mark.position() <= segment.endPosition().orElse(Long.MAX_VALUE);
+    }
+
+    private static <T> CompletableFuture<Optional<T>> ifAnswered(CompletableFuture<T> call) {
+        return call.thenApply(Optional::of).exceptionally(error -> {
+            var _ = Failure.of(error);
+            return Optional.empty();
+        });
     }
 
     @Override
     public List<Part> agedOf(int shard) {
         return isLatest(shard) && obstacle().isEmpty()
                 ? LogArchive.aged(metadata.state(), shard).stream()
-                        .map(this::partOf)
+                        .map(segment -> partOf(segment, null))
                         .toList()
                 : List.of();
     }
@@ -98,7 +152,7 @@ public final class BrokersLog implements ReleasedLog {
         return metadata.commit(new CopyCommand.AdoptSpare(id, asOf)).thenApply(state -> Done.DONE);
     }
 
-    private Part partOf(Segment segment) {
+    private Part partOf(Segment segment, @Nullable Mark mark) {
         ClusterState state = metadata.state();
         if (tailsVersion != state.version()) {
             tailsVersion = state.version();
@@ -107,7 +161,11 @@ public final class BrokersLog implements ReleasedLog {
         Segment.End end = segment.end();
         return new Part(
                 segment.storedAs(),
-                end != null ? end.length() : tails.getOrDefault(segment.id(), (long) segment.openingLength()),
+                end != null
+                        ? end.length()
+                        : Math.max(
+                                tails.getOrDefault(segment.id(), 0L),
+                                segment.offsetOf(ChainReader.readableUntil(segment, mark))),
                 backends.apply(segment.backend()).loglet(segment.storedAs(), segment.placement()));
     }
 

@@ -4,6 +4,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.log.Mark;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
@@ -35,6 +36,13 @@ public final class StoredTails {
 
     /** What a member has heard, and has not seen in the state. */
     public record Unrecorded(byte[] tails) {}
+
+    /** To a shard's writer, which may have been deposed unawares: how far it has released. */
+    @WireName("writer.ask-mark")
+    public record AskMark(int shard) implements Request<Released> {}
+
+    /** @param tail beyond the mark while a link is on its way */
+    public record Released(Mark mark, long tail) {}
 
     /** A node may have reached only one member, or the others that it reached may have restarted. */
     private static final Duration LAST_WITNESS = Duration.ofMillis(200);

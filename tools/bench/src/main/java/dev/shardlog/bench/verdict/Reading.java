@@ -1,16 +1,25 @@
 package dev.shardlog.bench.verdict;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** One consumer's pass over one shard. It checks the log's own shape, and sums up each segment for comparison. */
 public final class Reading {
+    /** Ends the name of a segment that has left the brokers, and stands here for whichever brokers had it. */
+    private static final String ARCHIVED = "-archived";
+
+    private static final String BUCKET = "objects";
+
     /** What a consumer saw of one segment. */
     private record Digest(String consumer, String backend, long start, long end, long hash) {
         boolean agreesWith(Digest other) {
-            return backend.equals(other.backend) && start == other.start && end == other.end && hash == other.hash;
+            return isSameBackend(backend, other.backend)
+                    && start == other.start
+                    && end == other.end
+                    && hash == other.hash;
         }
     }
 
@@ -53,16 +62,21 @@ public final class Reading {
         if (record.timestamp() < timestamp) {
             broken(Promise.TIMESTAMPS_NEVER_FALL, record, "at time " + record.timestamp() + ", after " + timestamp);
         }
-        if (!record.segment().equals(segment)) {
-            endSegment(isCopy(record.segment()));
-            segment = record.segment();
-            backend = record.backend();
+        String name = record.segment().replace(ARCHIVED, "");
+        String writtenTo = name.equals(record.segment()) ? record.backend() : ARCHIVED;
+        if (writtenTo.equals(ARCHIVED) && !record.backend().equals(BUCKET)) {
+            broken(Promise.A_POSITION_HAS_ONE_BACKEND, record, "as archived on " + record.backend());
+        }
+        if (!name.equals(segment)) {
+            endSegment(isCopy(name));
+            segment = name;
+            backend = writtenTo;
             segmentStart = record.position();
             segmentHash = 0;
             if (!passed.add(segment)) {
                 broken(Promise.A_POSITION_HAS_ONE_BACKEND, record, "in segment " + segment + ", which had ended");
             }
-        } else if (!record.backend().equals(backend)) {
+        } else if (!isSameBackend(writtenTo, backend)) {
             broken(
                     Promise.A_POSITION_HAS_ONE_BACKEND,
                     record,
@@ -83,9 +97,14 @@ public final class Reading {
         verdict.tested(Promise.A_POSITION_HAS_ONE_BACKEND, next - from);
     }
 
+    private static boolean isSameBackend(String one, String other) {
+        List<String> both = List.of(one, other);
+        return one.equals(other) || (both.contains(ARCHIVED) && !both.contains(BUCKET));
+    }
+
     /** A drain's copies have the epoch 0. */
     private static boolean isCopy(String segment) {
-        return segment.matches("[0-9]+-0-[0-9]+|.*-archived");
+        return segment.matches("[0-9]+-0-[0-9]+");
     }
 
     /** A copy can replace its original at any position of a consumer's pass, so around one only equal spans compare. */

@@ -151,6 +151,15 @@ class VerdictTest {
     }
 
     @Test
+    void onlyASegmentOnBrokersMayGoOnAsArchived() {
+        consume("x", seen(0, 1, "s1", "brokers", A), seen(1, 1, "s1-archived", "objects", A));
+        consume("y", seen(0, 1, "s1-archived", "objects", A), seen(1, 1, "s1-archived", "objects", A));
+        assertThat(verdict.brokenPromises()).isEmpty();
+        consume("z", seen(0, 1, "s2", "objects", A), seen(1, 1, "s2-archived", "objects", A));
+        assertBroken(A_POSITION_HAS_ONE_BACKEND);
+    }
+
+    @Test
     void aSegmentThatReappearsIsCaught() {
         consume("x", seen(0, 1, "s1", "brokers", A), seen(1, 1, "s2", "objects", A), seen(2, 1, "s1", "brokers", A));
         assertBroken(A_POSITION_HAS_ONE_BACKEND);

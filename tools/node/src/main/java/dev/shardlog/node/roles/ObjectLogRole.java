@@ -54,7 +54,12 @@ final class ObjectLogRole {
                     ObjectTuning.DEFAULT.withMemory(Runtime.getRuntime().maxMemory() / 3));
             if (backend.equals(ClusterOptions.OBJECTS)) {
                 service.keepSpareOf(
-                        new BrokersLog(host.loop(), metadata, host.presence(), new Backends(host, host.zone())),
+                        new BrokersLog(
+                                host.loop(),
+                                host.network(),
+                                metadata,
+                                host.presence(),
+                                new Backends(host, host.zone())),
                         SparePacker.PERIOD);
             }
             return service;
