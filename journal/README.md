@@ -65,7 +65,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The leader decides](leader-decides.md) | The log holds the rows that a command changed, with a checksum |
 | [Commands act at most once](client-sessions.md) | Client sessions, with a horizon in place of a clock |
 | [Recovery](recovery.md) | A stopped cluster goes on in a new timeline, where every counter has jumped |
-| [The brokers' log in the bucket](brokers-packs.md) | Idle object-log services copy it as packs, and it is off by default for what it does to the p99 |
+| [The brokers' log in the bucket](brokers-packs.md) | Idle object-log services copy it as packs, which replace a segment on brokers once they are read back whole |
 | [Restore and reindex](restore.md) | Hourly bases, a replay that inverts nothing, and copies of whole documents behind the aliases' fence |
 | [A check of recovery](check-of-recovery.md) | What an independent tester tried, and which tests became less strict |
 | [The metadata's file](metadata-file.md) | Two marks tell damage from a torn write, and the list of members is stored |

@@ -6,8 +6,6 @@
 
 **Cause.** The commit that adopts a copy makes its original dead, on objects or in spare packs. The copy is packed only at its shard's next turn, after any backlog.
 
-**Fix.** The metadata refuses a drain to brokers while the archive is on, and the archive while such a drain runs. The operator turns it off for that long, and the drained history is safe again once the lag has next fallen. Until then [health gives no age](wrong-113.md).
+**Fix.** Each copy is packed, read back and listed before it is adopted, and the metadata refuses any other while the archive is on. At first such drains were refused.
 
-**Not built.** Packing each copy before it is adopted would allow both at once. It needs a new request from the coordinator to the services.
-
-**Tests.** `SparePacksTest.noDrainTakesHistoryOutOfTheBucketWhileItIsArchived` fails without the fix, and `historyThatWasDrainedToBrokersIsArchivedAfterwards` follows the way that remains.
+**Tests.** `SparePacksTest.aDrainToBrokersTakesNoHistoryOutOfTheBucket`, and `StaleGroundsTest.aCopyThatTheBucketLacksIsAdoptedOnBrokersOnlyWhileTheArchiveIsOff`.
