@@ -38,11 +38,23 @@ so the quick verdict on a refused connection does not apply. These are the longe
 authority, the certificate, the nodes' secret, the cluster's token and the store's key, and then moves all 17 pods to new addresses, gated only by `/readyz`.
 The load is 500 writes and 50 queries a second, all checked. Its Java client goes on to the other writer when one is away.
 
-| Roles roll | Cores | Longest write | Failed queries | Wrong answers |
-|---|---|---|---|---|
-| Together | 16, shared, at a load average of 70 | 6.5 s | 7% | None |
+The goal is no failed request and no wait over a second, and **no whole run has met it**. Every answer that was checked was right.
 
-That leaves untested the image, Kubernetes' own checks of the manifests, its DNS and Services, disruption budgets and memory limits. The Compose file's
+| Roles roll | Cores | Longest write | Queries' p99 in the worst second | Failed queries |
+|---|---|---|---|---|
+| Together | 16, shared, load average 70 | 6.5 s | | 7% |
+| Together | 8, quiet | 12.6 s | | 10% |
+| In turn; the load ended before the writers and two stores were done | 8, quiet | 0.38 s | 0.36 s | None |
+| After the fix below: together, on objects | 16, shared, load average 70 | 2.4 s, after the rollout | 5.2 s | None |
+| The same, on brokers | 16, shared, load average 40 | 0.49 s | 1.09 s | None |
+
+One more run in turn outlasted its load, and gave no verdict.
+
+The 12.6 s were the generator's JVM, which remembered the first writer's old address for 30 s, and so reached nobody once the second had moved. Commands now remember one for
+a second, as nodes do. Other programs' JVMs and a cluster's DNS have such caches too, so the chart also waits a minute after each pod of an upgrade. These runs do not, and neither does a drain of machines.
+The 1.09 s came as the last writer was replaced, and its cause was not found. In the simulator's `RolloutTest`, eight seeds gave at most 225 ms for a write and 123 ms for a read.
+
+The runs leave untested the image, Kubernetes' own checks of the manifests, its DNS and Services, disruption budgets and memory limits. The Compose file's
 services were run once in the same way, on a runtime without the JDK's tools.
 
 ## Tokens for some indexes
