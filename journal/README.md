@@ -73,7 +73,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Slow HTTP clients](slow-clients.md) | Answers to reads have a bound of their own, and a stalled client loses its room |
 | [The baseline](baseline.md) | The commit that later ones are measured against |
 | [The JVMs' defaults](jvm-defaults.md) | G1 on huge pages for indexers, cheaper compiling, a longer warm-up, and one session |
-| [The writes' tail](write-tail.md) | A warm-up that ran beside the load, the generator's pauses, and windows that all left at once |
+| [The writes' tail](write-tail.md) | A warm-up that ran beside the load, late trims, shorter gaps, and windows that all left at once |
 | [Collectors, transport and stalls](memory-and-stalls.md) | Reserved heaps, G1 for the log's roles, and epoll |
 | [Large messages](large-messages.md) | Large arrays travel beside their CBOR, so overload does not feed on itself |
 | [TLS](tls.md) | Nodes use BoringSSL, and a client's token travels inside TLS |

@@ -50,6 +50,7 @@ At 50,000 those cores could not index the load. Feeds were paced, and their rese
 Gets and searches between zones are counted apart. In the run with queries, which averaged about 540 a second on one partition, they came to $120 a month, or $5,600 for 25,000. That includes a cold start, and leaves out HTTP.
 
 A dry run prices both sides by one model, so that their difference means something. Nodes' own counters would give only the present side.
+Ten seconds into one run of `bill.json` it said $872 before and 975 after, and the run measured 754 and 1,039. It said a median of 109 ms, and the run had 153 to 182, since a lone trial does not wait for a thrifty log's next object.
 
 ## Not done
 

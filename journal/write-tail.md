@@ -11,7 +11,7 @@
 
 We first blamed a busy host. That was wrong: in the second set it was so on a quiet one too, with the generator on time and nothing paced.
 
-**Two causes.** On 16 cores of a machine whose other 16 were busy, 0.4.0 held the load with a p99 of 116 ms, and the candidate collapsed.
+**Two causes of a collapse.** On 16 cores of a machine whose other 16 were busy, 0.4.0 held the load with a p99 of 116 ms, and the candidate collapsed.
 
 - The writers' warm-up never learned that real work had come. It ran on into the load, and its searches stood in the compiler's queue with the code of writes.
 - The floor of the generator's young generation had been lowered from 10% of its heap to 3%. A pause copies the writes in flight, whatever that size is. Once one passes its goal of 10 ms, G1 shrinks the generation, and so pauses more often, which puts more writes in flight.
@@ -36,6 +36,23 @@ Later the other half was busier, and 0.4.0 had 287 ms beside a traced candidate'
 None of the nine runs had a p99 in the hundreds, as three of six had before. Here the generator's pauses stayed near 6 ms, so G1 chose a large generation by itself, and the floor gained nothing.
 What the shorter warm-up costs a new cluster's first searches was not measured.
 
+**That was not the whole cause.** The trial commit `b670eb25`, which is not on the main line, timed each stage. It ran in turn on a quiet host:
+
+| | p99, ms | p50, ms | Nodes' cores |
+|---|---|---|---|
+| 0.4.0 | 17.5, 15.9, 13.8 | 7.3, 6.4, 6.2 | 7.1, 6.4, 6.2 |
+| Both changes, and the archive on | 278, 174, 36 | 8.8, 7.7, 6.9 | 7.0, 6.5, 6.3 |
+| The archive off | 39, 137, 392 | 8.1, 7.1, 7.9 | 6.9, 6.3, 6.7 |
+| On, with half the gaps between clients', writers' and brokers' batches | 163, 251, 63 | 7.7, 7.2, 6.3 | 6.8, 6.8, 6.8 |
+| **And a trim every 250 ms, and the JVM's own inlining and traps** | 18.5, 15.4, 15.0 | 5.5, 5.7, 5.2 | 7.6, 7.4, 7.3 |
+| BookKeeper 4.18.2: 3 ledgers, entry logs in memory, no consumer | 42, 72, 54 | 3.0, 2.7, 2.8 | 2.9, 2.2, 2.2, without its client |
+
+The bad runs had spells of 1 to 3 s in which a journal's write and sync took up to 73 ms, against a median of 0.8. Since ages are sampled, a segment had waited up to a second to be counted and another to be trimmed, and a cluster kept 8.3 GB on disk against 0.4.0's 7.5.
+This disk [slows with the bytes in rotation](highest-rate.md), so the late trims are the likely cause. But they and the compiler's flags were changed together, so neither is shown alone.
+All three changes were kept, the flags only where a local cluster has two cores for each node. What the shorter gaps cost a crowded storefront was not measured.
+
+The goal of 12 ms is still missed, and so is BookKeeper's median. Of ours, a broker takes 2.4 ms, though each of its two syncs takes 0.6.
+
 ## On objects
 
 **Problem.** Acknowledgements jumped to 300 to 600 ms about 6 and 12 s after a switch. We had suspected cold services, and snapshots.
@@ -48,7 +65,7 @@ What the shorter warm-up costs a new cluster's first searches was not measured.
 
 | From 3 s after the switch | p99 | Worst second's p99 |
 |---|---|---|
-| Before | 361 | 495 |
-| **After** | 230 | 279 |
+| Before | 361, 371, 400 | 495, 535, 477 |
+| **After** | 230, 240, 235 | 279, 337, 296 |
 
 It also fixed the object log's half of [hang-16](bugs/hang-16.md), whose file had named this cause all along. Services still have no warm-up but the [lead-in](lead-in.md), and snapshots still share the stores. Nothing was run at full size.

@@ -45,9 +45,6 @@ public final class Router {
     /** Under load, entries gather for this long. A lone one leaves at once. */
     private static final Duration LINGER = Duration.ofMillis(1);
 
-    /** After a round of this many queues, the next gathers twice as long, which spares the writers half the messages. */
-    private static final int BUSY_QUEUES = 64;
-
     /** How many of its timeouts a call stays open for. */
     private static final int LONGEST_TIMEOUTS = 4;
 
@@ -435,9 +432,6 @@ public final class Router {
     }
 
     private void flush() {
-        if (scheduled.size() >= BUSY_QUEUES) {
-            flush.restFor(LINGER.multipliedBy(2));
-        }
         Map<Target, Call> filling = new LinkedHashMap<>();
         for (SendWindow window : List.copyOf(windows.values())) {
             for (ShardQueue queue = window.letIn(); queue != null; queue = window.letIn()) {

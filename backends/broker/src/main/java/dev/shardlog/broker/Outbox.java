@@ -16,7 +16,7 @@ import java.util.Map;
 /** Gathers a node's appends, for all of its segments, into one message for each broker. */
 final class Outbox {
     /** A lone append leaves at once. A stream waits up to this long, and costs far fewer messages and syncs. */
-    private static final Duration FLUSH_GAP = Duration.ofMillis(1);
+    private static final Duration FLUSH_GAP = Duration.ofNanos(500_000);
 
     /**
      * While appends queue, the gap grows to this share of their wait. A backlog then costs the brokers fewer messages than a

@@ -26,7 +26,10 @@ public final class Coordinator {
     private static final Duration TICK = Duration.ofMillis(250);
     private static final Duration PACE_EVERY = Duration.ofMillis(100);
     private static final Duration ARRANGE_EVERY = Duration.ofSeconds(1);
-    private static final Duration TRIM_EVERY = Duration.ofSeconds(1);
+    private static final Duration KEEP_BASES_EVERY = Duration.ofSeconds(1);
+
+    /** A segment waits up to this long for its age to be counted, and again to be trimmed. Brokers hold that much more. */
+    private static final Duration TRIM_EVERY = Duration.ofMillis(250);
 
     /** One kind of work, with at most one command in flight, so that a slow trim never delays a switch. */
     private final class Duty {
@@ -86,7 +89,8 @@ public final class Coordinator {
         Trimmer trimmer = new Trimmer();
         metadata.onChange(() -> trimmer.observe(metadata.state(), loop.nowNs()));
         loop.every(TRIM_EVERY, new Duty(state -> trimmer.count(state, loop.nowNs()))::run);
-        loop.every(TRIM_EVERY, new Duty(state -> trimmer.keepBases(state, loop.nowNs(), metadata.nowMicros()))::run);
+        loop.every(
+                KEEP_BASES_EVERY, new Duty(state -> trimmer.keepBases(state, loop.nowNs(), metadata.nowMicros()))::run);
         loop.every(TRIM_EVERY, new Duty(state -> trimmer.trim(state, loop.nowNs()))::run);
     }
 

@@ -50,7 +50,7 @@ public final class Writer {
     /** A block costs about as much as a write. So when this many shards flush together, the next round gathers longer. */
     private static final int BUSY_SHARDS = 16;
 
-    private static final int BUSY_GAP_FACTOR = 4;
+    private static final int BUSY_GAP_FACTOR = 2;
 
     private final Loop loop;
     private final Metadata metadata;

@@ -37,7 +37,7 @@ public record StorageTuning(
             1 << 20,
             64 << 20,
             256 << 20,
-            Duration.ofMillis(1),
+            Duration.ofNanos(500_000),
             Duration.ofSeconds(5),
             Duration.ofMinutes(2),
             8 << 20,

@@ -22,6 +22,9 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
 
     private static final int LEAST_SHARE_OF_CORES = 8;
 
+    /** With this many, the other roles can afford the JVM's own inlining. See journal/write-tail.md. */
+    private static final int ROOMY_CORES_PER_NODE = 2;
+
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_MIB_PER_WEIGHT = 1024;
     private static final long USUAL_MIB_PER_WEIGHT = 320;
@@ -88,6 +91,10 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
      * less, and keep the branches that they have not seen taken. The latter would cost a busy indexer's tight loops a sixth.
      */
     private List<String> compilers(Role role, ClusterOptions cluster) {
+        int nodes = Arrays.stream(Role.values()).mapToInt(cluster::count).sum();
+        if (role != Role.INDEXER && ROOMY_CORES_PER_NODE * nodes <= cores) {
+            return List.of("-XX:CICompilerCount=3");
+        }
         return role == Role.INDEXER && CORES_PER_INDEXER * cluster.indexers() <= cores
                 ? List.of(
                         "-XX:CICompilerCount=6",
