@@ -63,6 +63,9 @@ To tell the reads from the disk, we then put every folder in memory: `log-path.j
 So the reads cost the brokers 0.4 cores for 100 MB/s, and the p99s overlap. That points at the shared disk in the first table, but does not say whether its reads or the store's syncs matter.
 One pair at 150,000 a second, on a disk that other work used heavily, gave 85 and 99 ms. A bucket on other machines was not measured.
 
+`log-path.json` itself has a retention of 5 s, so next to nothing is copied. On 32 quiet cores its brokers took 2.38, 2.27 and 2.28 cores with the setting, and 2.42, 2.25 and 2.32 without.
+That build stalled either way, so its p99s say little: 278, 174 and 36 ms with it, and 39, 137 and 392 without. With the stall fixed and the setting on, they were 18.5, 15.4 and 15.0.
+
 | One run each | Without | With |
 |---|---|---|
 | Crossings of zones for each byte, with a service in each zone, which reads that zone's broker | 2.86 | 2.86 |
