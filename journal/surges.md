@@ -19,6 +19,7 @@ They leave at a rate that keeps the slower copy about 30 ms behind the log. An e
 ## Measured
 
 The scenario cut to 52 s, on 16 quiet cores of a busy machine. A row is one run. Times are p99s over the whole flood, in ms.
+Every real run came before the rules on stalls and on busy partitions below, which only model copies and the simulator have tried.
 
 | | Feeds' writes a second | Price | Query, before and in the flood | Cores that the host took |
 |---|---|---|---|---|
