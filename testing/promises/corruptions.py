@@ -85,6 +85,11 @@ def two_backends(events):
     record["backend"] = "objects" if record["backend"] == "brokers" else "brokers"
 
 
+def archived_as_another_segment(events):
+    record = first(events, "read", lambda e: e["reader"] == "laggard" and e["records"])["records"][0]
+    record.update(segment=record["segment"] + "1-archived", backend="objects")
+
+
 def timestamp_falls(events):
     _, ack = an_ack(events)
     for holder in [ack, *copies(events, ack["shard"], ack["position"])]:
@@ -374,6 +379,7 @@ EXPECTED = {
     reorder: "one order",
     consumers_disagree: "one order",
     two_backends: "one backend",
+    archived_as_another_segment: "one backend",
     timestamp_falls: "timestamps never fall",
     resend_moves: "resends get the same answer",
     logged_after_429: "exactly once",

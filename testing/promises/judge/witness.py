@@ -117,7 +117,12 @@ class Witness:
             return {key: value for key, value in record.items() if key not in ("segment", "backend")}
 
         def is_copy(record):
-            return record["segment"].split("-")[1] == "0" or record["segment"].endswith("-archived")
+            return record["segment"].split("-")[1] == "0"
+
+        def origin(record):
+            if record["backend"] == "objects" and record["segment"].endswith("-archived"):
+                return record["segment"].removesuffix("-archived"), "brokers"
+            return record["segment"], record["backend"]
 
         for read in self.events["read"]:
             shard = read["shard"]
@@ -139,10 +144,7 @@ class Witness:
                         content(first) == content(record), "one order", f"{place} read as {first} and as {record}"
                     )
                     self.require(
-                        is_copy(first)
-                        or is_copy(record)
-                        or first["segment"] == record["segment"]
-                        and first["backend"] == record["backend"],
+                        is_copy(first) or is_copy(record) or origin(first) == origin(record),
                         "one backend",
                         f"{place} read as {first} and as {record}",
                     )
