@@ -146,6 +146,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Overtaking a write that waits](overtaking.md) | How a shard goes on past a new field while the metadata is away |
 | [A check of detours, and of reads without the metadata](check-of-detours-and-outage-reads.md) | Three bugs where the code went beyond its model, and the changed tests |
 | [A check of restores, reindexes and feeds](check-of-restores-and-feeds.md) | Two ways for a reindex to lose writes, and one for the feed to leave some out |
+| [A check of the archive and rollouts](check-of-the-archive-and-rollouts.md) | An outage of the metadata stopped the copy of the log; drafts, surges and tokens held |
 | [The promises, checked](readings/promises-checked.md) | Which held, broke or went unchecked in a record of clients' requests |
 | [The promises, checked before 0.5.0](readings/promises-checked-again.md) | Five runs on busy cores, two of which did not recover, and four changed tests |
 | [The last check before 0.5.0](last-check.md) | Every kind of fault run, an upgrade from 0.4.0, and why runs on busy cores did not turn green |
