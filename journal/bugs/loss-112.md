@@ -14,3 +14,15 @@ Always waiting for the indexers would make writes wait for every snapshot. Leavi
 
 **Test.** `LostDeletionTest.norDoesOneOnAnAddedObjectLogWhenEveryDiskIsLost` loses 5 of 8 writes without the fix, and so does `norIfRecoverNeverKnewOfThatLog` without its last part.
 Those tests now append through a writer. A request to the paused indexer's gateway had looked like a held write, and failed one of them.
+
+## Through the bucket's copy of the brokers' log
+
+A model found this in the simulator, while it checked which tests `archive=on` had changed. It was not tried on real processes.
+
+**Cause.** A drop that was logged on a debt is packed like any write, so it outlives the brokers. It takes a bucket that stores packs while the metadata's archive is behind.
+
+**Fix.** Writes also wait for the indexers if a rebuilt chain has a segment in spare packs. Asking the recovered setting would not do, since its change may have been lost with the same debt.
+
+**Cost.** After the loss of every disk, a cluster that has written to brokers takes no write until its snapshots are fetched and its log is applied. Packing nothing while a debt is open would avoid that, but a service that is cut off from the metadata does not know of the debt.
+
+**Test.** `norDoesOneThatOnlyTheBucketsCopyOfTheBrokersLogHas` loses 5 of 8 writes without the fix, and none with `archive=off`.

@@ -61,6 +61,11 @@ final class LostDeletionTest {
         cutShortAndWriteAgain(stalled, 2000, ANY_LOSS, Role.values());
     }
 
+    @Test
+    void norDoesOneThatOnlyTheBucketsCopyOfTheBrokersLogHas() {
+        cutShortAndWriteAgain(createAndStallArchive(), 4000, ANY_LOSS, Role.values());
+    }
+
     private String switchToAnAddedObjectLog() {
         String service = scene.cluster.add(Role.OBJECT_LOG, "added");
         scene.until("it is registered", () -> scene.cluster.state().backends().containsKey("added"));

@@ -89,7 +89,7 @@ record Assessment(
         return Set.copyOf(all ? state.shardNumbers() : givenUpShards());
     }
 
-    /** Where the log may have a drop that the state knows nothing of. One that was logged on a debt lies on brokers, or in an added object log. */
+    /** Where the log may have a drop that the state knows nothing of. One that was logged on a debt lies on brokers, or in an added object log. Only the rebuilds show whether the brokers' copy in the bucket counts. */
     LostDrops lostDrops() {
         boolean brokersRemain =
                 !nodes(name -> roles.get(name) == Role.BROKER && hasDisk(name)).isEmpty();

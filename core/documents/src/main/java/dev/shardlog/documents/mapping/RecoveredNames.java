@@ -6,6 +6,8 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.TimelineJump;
+import dev.shardlog.log.Chain;
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
@@ -64,12 +66,18 @@ public final class RecoveredNames {
         return !state.layout().isEmpty() && (state.values().containsKey(IN_DOUBT) || mayGainDrops(state));
     }
 
-    /** A shard's rebuild takes in what any server has that has joined by then. */
+    /** A shard's rebuild takes in what any server has that has joined by then, and the bucket's copy of the brokers' log. */
     private static boolean mayGainDrops(ClusterState state) {
         Stored known = state.values().get(WITHOUT_DROPS);
         return known != null
-                && (state.shards().stream().anyMatch(shard -> shard.chain().isRebuilding())
+                && (state.shards().stream().anyMatch(shard -> shard.chain().isRebuilding() || mayHaveUsedSpares(shard.chain()))
                         || !List.of(Wire.decode(known.bytes(), String[].class)).containsAll(servers(state)));
+    }
+
+    /** A drain may have moved such a segment since. */
+    private static boolean mayHaveUsedSpares(Chain chain) {
+        return chain.segments().stream()
+                .anyMatch(segment -> segment.placement().equals(Placement.SPARE) || segment.copy() != null);
     }
 
     private static List<String> servers(ClusterState state) {
@@ -79,7 +87,7 @@ public final class RecoveredNames {
                 .toList();
     }
 
-    /** Whether every shard has been rebuilt before any unknown server joined, so that {@link #release} need not wait. */
+    /** Whether every shard has been rebuilt without an unknown server or that copy, so that {@link #release} need not wait. */
     public static boolean isSettled(ClusterState state) {
         return state.values().containsKey(WITHOUT_DROPS)
                 && !state.values().containsKey(IN_DOUBT)
