@@ -74,7 +74,7 @@ That build stalled either way, so its p99s say little: 278, 174 and 36 ms with i
 
 ## What the simulator showed
 
-Of eleven seeds, five move each segment as soon as it ends, and three have the setting off. Disasters check that no gap takes a write that a listed pack holds.
+Of eleven seeds, five move each segment as soon as it ends, and three have the setting off, as has every other seed with disasters. Those check that no gap takes a write that a listed pack holds.
 
 - That check first counted every stored pack, and failed: a listing may be late, and the newest pack was not in it. Finding packs by GET would need one key for each start, and two services may end a pack differently. So a store whose listings are later than the operator loses that much more.
 - The check that a segment has one backend for ever now allows this one move.

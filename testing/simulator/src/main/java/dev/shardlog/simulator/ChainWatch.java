@@ -1,6 +1,8 @@
 package dev.shardlog.simulator;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.ElapsedTime;
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.TimelineJump;
 import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.log.Chain;
@@ -26,6 +28,7 @@ public final class ChainWatch implements Consumer<ClusterState> {
     private final Map<Linked, Segment> segments = new HashMap<>();
 
     private boolean hasLostTwoBrokers;
+    private boolean mayHaveAged;
 
     @Override
     public void accept(ClusterState state) {
@@ -39,6 +42,7 @@ public final class ChainWatch implements Consumer<ClusterState> {
 
     private void check(ClusterState state, int shard, Chain chain) {
         hasLostTwoBrokers |= Losses.isTailInDoubt(state, shard);
+        mayHaveAged |= LogArchive.isOn(state) && ElapsedTime.millis(state) >= LogArchive.brokerRetentionMillis(state);
         if (chain.isRebuilding()) {
             return;
         }
@@ -70,6 +74,11 @@ public final class ChainWatch implements Consumer<ClusterState> {
                             && keepsBackend(backends, segment)
                             && (segment.end() == null || segment.end().equals(first.end())),
                     "a segment has one end and one backend",
+                    shard,
+                    segment.start());
+            History.check(
+                    !segment.placement().equals(Placement.SPARE) || timeline > 0 || mayHaveAged,
+                    "only a recovery or its age takes a segment from the brokers",
                     shard,
                     segment.start());
             History.check(

@@ -51,11 +51,17 @@ public final class Simulation {
         return seed / 10 % 2 == 0 && name.startsWith("indexer-") ? "search" : name;
     }
 
-    /** Of eleven seeds, five move each segment to the bucket as soon as it has ended, and three copy nothing there. */
+    /**
+     * Of eleven seeds, five move each segment to the bucket as soon as it has ended, and three copy nothing there. Of those with
+     * disasters, every other copies nothing, since the copy fills most of what lost brokers leave open.
+     */
     private static Optional<Command> archiveOf(long seed) {
-        return seed % 11 < 5
-                ? Optional.of(SettingsCommand.Configure.retainingOnBrokers(1))
-                : seed % 11 < 8 ? Optional.of(SettingsCommand.Configure.archiving(false)) : Optional.empty();
+        boolean moves = seed % 11 < 5;
+        boolean isOff = seed >= FIRST_WITH_DISASTERS ? seed % 2 == 1 : !moves && seed % 11 < 8;
+        if (isOff) {
+            return Optional.of(SettingsCommand.Configure.archiving(false));
+        }
+        return moves ? Optional.of(SettingsCommand.Configure.retainingOnBrokers(1)) : Optional.empty();
     }
 
     /** Throws an {@link AssertionError} that tells the story, if any promise is broken. */

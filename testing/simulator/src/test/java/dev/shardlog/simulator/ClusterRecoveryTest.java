@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.documents.mapping.Deletion;
 import dev.shardlog.log.Gap;
@@ -299,6 +300,8 @@ final class ClusterRecoveryTest {
     @ValueSource(booleans = {true, false})
     void anIndexKeepsTheWritesOnObjectsOnlyIfTheyFollowedADeletionWhoseDropIsInAGap(boolean deletedFirst) {
         Scene scene = written(OBJECTS, 2);
+        // One turn of the copy to the bucket would save the drop.
+        scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
         Http shop = new Http(scene.cluster, "shop");
         shop.await("PUT /products/_doc/deleted", "{}");
         scene.switchTo(BROKERS);

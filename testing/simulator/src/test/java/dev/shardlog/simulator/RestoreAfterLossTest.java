@@ -47,6 +47,7 @@ class RestoreAfterLossTest {
 
         loseEveryDisk();
         scene.cluster.awaitGreen();
+        assertFirstWritesAreLost();
         assertThat(scene.found("shop")).isEqualTo(ledger);
         String at = scene.now();
         scene.feedFor("shop", 5);
@@ -72,6 +73,7 @@ class RestoreAfterLossTest {
 
         loseEveryDisk();
         scene.world.runFor(Duration.ofSeconds(30));
+        assertFirstWritesAreLost();
         Map<String, Long> recovered = scene.found("shop");
         String at = scene.now();
         lastChild.lift();
@@ -79,6 +81,10 @@ class RestoreAfterLossTest {
 
         assertThat(scene.found("shop")).isNotEmpty().isEqualTo(recovered);
         scene.restoreAndCheck("shop", at, "copy", recovered);
+    }
+
+    private void assertFirstWritesAreLost() {
+        assertThat(scene.cluster.state().shards()).allMatch(shard -> shard.chain().gapAt(0) != null);
     }
 
     private Layout layout() {

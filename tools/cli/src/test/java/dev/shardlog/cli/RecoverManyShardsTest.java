@@ -13,6 +13,10 @@ class RecoverManyShardsTest extends RecoverFixture {
     @ValueSource(strings = {"objects", "brokers"})
     void manyShardsTakeWritesAgainAfterASwitchToObjects(String first) throws Exception {
         create("--shards 256 --backend " + first);
+        if (first.equals("brokers")) {
+            // Their first segments are to be lost, which a copy in the bucket would prevent.
+            terminal.succeeds("set archive=off");
+        }
         keepToObjects();
         loadEveryShard("before");
         loseAllButTheBucket();
