@@ -87,7 +87,7 @@ final class LostDeletionTest {
         cut.lift();
 
         CompletableFuture<Http.Answer> appended = new CompletableFuture<>();
-        appendThroughAWriter(allWrites(), appended);
+        askAWriter(APPEND, allWrites(), appended);
         scene.runMillis(20_000);
         boolean waited = !appended.isDone();
         scene.cluster.node("indexer-1").resume();
@@ -119,12 +119,12 @@ final class LostDeletionTest {
     }
 
     /** A request to the paused indexer's own gateway would wait whether or not writes are held. */
-    private void appendThroughAWriter(String request, CompletableFuture<Http.Answer> appended) {
-        shop.sendTo("writer-1", APPEND, request, null, answer -> {
+    private void askAWriter(String route, String request, CompletableFuture<Http.Answer> answered) {
+        shop.sendTo("writer-1", route, request, null, answer -> {
             if (answer.isTransient()) {
-                shop.later(() -> appendThroughAWriter(request, appended));
+                shop.later(() -> askAWriter(route, request, answered));
             } else {
-                appended.complete(answer);
+                answered.complete(answer);
             }
         });
     }
@@ -146,9 +146,11 @@ final class LostDeletionTest {
     }
 
     private String allWrites() {
+        CompletableFuture<Http.Answer> issued = new CompletableFuture<>();
+        askAWriter("POST /_log/producers", "", issued);
         String request = "{'producer':'%s','sequence':1,'writes':[%s]}"
                 .formatted(
-                        shop.await("POST /_log/producers", "").get("producer").asString(),
+                        scene.world.await(issued).json().get("producer").asString(),
                         IDS.stream()
                                 .map(id -> "{'op':'upsert','id':'" + id + "','doc':{}}")
                                 .collect(joining(",")));

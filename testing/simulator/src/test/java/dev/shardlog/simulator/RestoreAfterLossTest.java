@@ -84,7 +84,8 @@ class RestoreAfterLossTest {
     }
 
     private void assertFirstWritesAreLost() {
-        assertThat(scene.cluster.state().shards()).allMatch(shard -> shard.chain().gapAt(0) != null);
+        assertThat(scene.cluster.state().shards())
+                .allMatch(shard -> shard.chain().gapAt(0) != null);
     }
 
     private Layout layout() {

@@ -70,7 +70,8 @@ public final class RecoveredNames {
     private static boolean mayGainDrops(ClusterState state) {
         Stored known = state.values().get(WITHOUT_DROPS);
         return known != null
-                && (state.shards().stream().anyMatch(shard -> shard.chain().isRebuilding() || mayHaveUsedSpares(shard.chain()))
+                && (state.shards().stream()
+                                .anyMatch(shard -> shard.chain().isRebuilding() || mayHaveUsedSpares(shard.chain()))
                         || !List.of(Wire.decode(known.bytes(), String[].class)).containsAll(servers(state)));
     }
 
