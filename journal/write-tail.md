@@ -51,6 +51,9 @@ The bad runs had spells of 1 to 3 s in which a journal's write and sync took up 
 This disk [slows with the bytes in rotation](highest-rate.md), so the late trims are the likely cause. But they and the compiler's flags were changed together, so neither is shown alone.
 All three changes were kept, the flags only where a local cluster has two cores for each node. What the shorter gaps cost a crowded storefront was not measured.
 
+The new timings made a case of `FullOfOpenSegmentsTest` fail: brokers' small reserve ran out after 25 of 64 shards had cut to it. Each shard drew its own backend to try, so few shared a commit, which takes a page.
+A round of cuts now draws once. A reserve that is used up still stops cleanup, as in [hang-4](bugs/hang-4.md).
+
 The goal of 12 ms is still missed, and so is BookKeeper's median. Of ours, a broker takes 2.4 ms, though each of its two syncs takes 0.6.
 
 ## On objects

@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets cleanup free a backend that is full. No trim passes a shard's newest checkpoint, and a full backend refuses the roll that
@@ -23,6 +24,7 @@ final class ReserveCuts {
     private final Set<Integer> busy = new HashSet<>();
 
     private int underWay;
+    private @Nullable Boolean triesLast;
 
     ReserveCuts(Loop loop) {
         this.loop = loop;
@@ -39,6 +41,20 @@ final class ReserveCuts {
                         .findFirst()
                         .filter(newest -> newest.start() < log.tail())
                         .isPresent();
+    }
+
+    /**
+     * Drawn once for all the cuts of a round, so that they share a broker's commits. Each commit takes a whole page of the reserve.
+     */
+    boolean triesLastBackend() {
+        if (triesLast == null) {
+            triesLast = loop.random().nextBoolean();
+        }
+        return triesLast;
+    }
+
+    void endRound() {
+        triesLast = null;
     }
 
     void start(ShardLog log, Destination at) {

@@ -111,9 +111,8 @@ final class SegmentPolicy {
     /** A shard may have fallen back from the full backend to a dead one, or the other way round. So its tries are spread over both. */
     private Optional<Destination> reserveFor(Shard shard, String present) {
         String last = shard.backend();
-        boolean triesLast = !last.equals(present)
-                && !metadata.state().backend(last).excluded()
-                && loop.random().nextBoolean();
+        boolean triesLast =
+                !last.equals(present) && !metadata.state().backend(last).excluded() && reserveCuts.triesLastBackend();
         return reserveOf(triesLast ? last : present, shard);
     }
 
@@ -176,6 +175,7 @@ final class SegmentPolicy {
             }
         }
         metadataAnswered = false;
+        reserveCuts.endRound();
     }
 
     private void steer(OwnedShard owned, ShardLog log, int among) {
