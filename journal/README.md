@@ -130,6 +130,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Searching 60 sets of replicas](search-fan-out.md) | Each is asked for its share of the hits, and retries back off |
 | [Snapshots against the object log](snapshot-traffic.md) | Uploads are spread over their period, and the store gives them their own lane |
 | [Placing shards by load](placement.md) | Only hot shards get a weight, and it lives in the metadata |
+| [Ten times larger](ten-times-larger.md) | On paper: what would break first, and the remedies |
 | [Many load generators](many-generators.md) | They share out the shards, so the verdict is unchanged |
 
 ## Checking the work
