@@ -10,6 +10,11 @@ The runs are single ones, on 16 cores of a machine whose other 16 were overloade
 | The client's first two changes below. A profiler took much of the CPU | 53% of 2,320 | Mostly infinite |
 | Also the window, and fewer timers in the client | 88% of 3,100 | 84 to infinite |
 | The same, with the window's final rule for cutting its limit | 76% of 3,890 | 118 to infinite |
+| All that follows | 79% of 3,010 | 49 to 163, and 91 in all |
+| The same, with a young generation from 256 MiB (not kept) | 81% of 3,310 | 35 to 163, and 106 in all |
+| All that follows, again | 3% of 3,150 | Mostly infinite |
+
+The last run collapsed at about the time when other work was let onto its cores. The nodes then stood nearly idle while the generator stayed busy, until the overload ended. So the client may have a part in it, which was not looked into.
 
 ## Causes
 

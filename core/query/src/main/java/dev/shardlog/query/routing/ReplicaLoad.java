@@ -12,6 +12,7 @@ final class ReplicaLoad {
     private static final float MOST_BACKLOG = 8;
     private static final long OVERLOAD_LASTS_NS = Duration.ofSeconds(3).toNanos();
 
+    private static final Duration RECENT = Duration.ofMillis(250);
     private static final double LATENCY_FADES_NS = Duration.ofSeconds(3).toNanos();
 
     /** About how many recent answers the latency covers. */
@@ -23,6 +24,7 @@ final class ReplicaLoad {
     private double latencyNs;
     private long answeredNs;
     private int unanswered;
+    private long lastAskedNs;
 
     /** The later of its last answer, and the first request after it had none. */
     private long heardNs;
@@ -34,6 +36,7 @@ final class ReplicaLoad {
     }
 
     void asked() {
+        lastAskedNs = loop.nowNs();
         if (unanswered++ == 0) {
             heardNs = loop.nowNs();
         }
@@ -73,6 +76,11 @@ final class ReplicaLoad {
     /** Whether news of its backlog may be held up by that backlog. */
     boolean isSilent(long nowNs) {
         return unanswered > 0 && nowNs - heardNs > StandingQueue.HEALTHY_WAIT.toNanos();
+    }
+
+    /** Whether a recent request is unanswered. Older ones may have been lost, and say little about the next. */
+    boolean isBeingTried() {
+        return unanswered > 0 && !loop.hasElapsed(lastAskedNs, RECENT);
     }
 
     int unanswered() {

@@ -210,7 +210,7 @@ public final class ReplicaSelector {
             // If all are slow, hedges would multiply the work just when there is no time for it.
             long nowNs = loop.nowNs();
             ReplicaLoad load = loadOf(name);
-            return load.backlog(nowNs) > 1 || (load.unanswered() > 0 && 2 * load.slownessNs(nowNs) > nowNs - startNs);
+            return load.backlog(nowNs) > 1 || (load.isBeingTried() && 2 * load.slownessNs(nowNs) > nowNs - startNs);
         }
 
         @Override
