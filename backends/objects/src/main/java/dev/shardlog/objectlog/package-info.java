@@ -19,6 +19,7 @@
  *   <li><b>Clean.</b> {@code Cleaner} deletes what is dead, {@code Compactor} regroups what lives long into packs of
  *       one shard, and {@code PackSweeper} deletes those.
  *   <li><b>Spare.</b> {@code SparePacker} copies the brokers' log into packs, for a recovery that has lost them.
+ *       {@code SpareMover} later makes those packs the segment's home.
  * </ul>
  *
  * <p>One rule makes every race between these safe: an object is deleted only when each run in it is dead, lies beyond

@@ -1,2 +1,2 @@
-/** Keeps a spare copy of the brokers' log in the bucket, for a recovery that has lost them. */
+/** Copies the brokers' log to the bucket, for a recovery that has lost them, and so that they can drop old segments. */
 package dev.shardlog.objectlog.spare;
