@@ -16,6 +16,7 @@ The tests are the last two of `ReplicaMoverTest`.
 `Drainer` also always began at shard 0, so eight shards whose copies kept failing held up all the others. Shards now take turns.
 
 The tests are `ChangesTest.aDrainEndsWhileOneBrokerKeepsRestarting` and `shardsWhoseCopiesKeepFailingHoldUpNoOthers`. `aDrainKeepsItsOriginalWhileACopyIsOnOneBroker` holds the safety that the refusal gave.
+That test was later found to pass without the refusal, since the coordinator sent the blocks again from memory. It now restarts the coordinator first.
 
 ## A join was outrun by its parents' snapshots
 

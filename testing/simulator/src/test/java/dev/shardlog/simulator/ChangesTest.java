@@ -147,6 +147,8 @@ class ChangesTest {
 
         scene.cluster.node("broker-2").kill();
         scene.cluster.start("broker-2", new SimDisk(scene.world.random()));
+        // It would otherwise send the third broker the blocks that it still has in memory.
+        scene.cluster.reboot("coordinator-1");
         missed.lift();
         noRefill.lift();
         assertThat(scene.verify()).isGreaterThan(1000);
