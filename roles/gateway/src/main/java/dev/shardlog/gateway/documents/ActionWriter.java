@@ -68,6 +68,8 @@ final class ActionWriter {
     }
 
     private final Loop loop;
+    private final LongSupplier clock;
+    private final long startNs;
     private final ClusterCalls cluster;
     private final DocumentClient documents;
     private final Offload offload;
@@ -76,6 +78,8 @@ final class ActionWriter {
 
     ActionWriter(Loop loop, LongSupplier clock, ClusterCalls cluster, DocumentClient documents, Offload offload) {
         this.loop = loop;
+        this.clock = clock;
+        this.startNs = loop.nowNs();
         this.cluster = cluster;
         this.documents = documents;
         this.offload = offload;
@@ -128,7 +132,7 @@ final class ActionWriter {
 
     private CompletableFuture<List<Ack>> write(ClusterState state, Request request) {
         if (request.key() != null) {
-            return logKeyed(state, request, request.key()).thenCompose(logged -> findOutcomes(state, request));
+            return writeKeyed(state, request, request.key());
         }
         List<Item> deletes = idleDeletes(request.items());
         return refuseWithoutIndex(state, deletes, request)
@@ -236,11 +240,25 @@ final class ActionWriter {
                 .whenComplete((expired, error) -> producers.giveBack(turn, error == null && expired));
     }
 
-    private CompletableFuture<Boolean> logKeyed(ClusterState state, Request request, IdempotencyKey key) {
+    private CompletableFuture<List<Ack>> writeKeyed(ClusterState state, Request request, IdempotencyKey key) {
         return claims.claim(state, request, key).thenCompose(claim -> {
             long claimMicros = claim.timestamp();
-            return log(
-                    request, ProducerId.claimed(key.hash(), claimMicros), 1, new ProducerId(claimMicros, key.hash()));
+            return log(request, ProducerId.claimed(key.hash(), claimMicros), 1, new ProducerId(claimMicros, key.hash()))
+                    .thenCompose(logged -> findOutcomes(state, request))
+                    .thenCompose(acks -> keepFirstTerms(request.items(), claim).thenApply(done -> acks));
+        });
+    }
+
+    /** A resend across the upgrade gets the terms of its first answer. That was a full stop, so its claim is older than this process. */
+    private CompletableFuture<?> keepFirstTerms(List<Item> items, Ack claim) {
+        long startMicros = clock.getAsLong() - (loop.nowNs() - startNs) / 1000;
+        if (claim.timestamp() >= startMicros || items.stream().noneMatch(item -> item.term > PrimaryTerms.PLAIN)) {
+            return Done.now();
+        }
+        return claims.predatesOwnTerms(claim).thenAccept(predates -> {
+            if (predates) {
+                items.forEach(item -> item.term = PrimaryTerms.PLAIN);
+            }
         });
     }
 

@@ -91,16 +91,26 @@ final class KeyClaims {
         return cluster.lastEntry(ProducerId.claiming(key.hash()), shard, deadlines.applyAsLong(request))
                 .thenCompose(last -> last.sequence() == 0
                         ? failedFuture(Failure.retryable("the key has just expired"))
-                        : cluster.read(shard, last.position(), 1, READ_WAIT))
-                .thenApply(excerpt -> excerpt.decode(1).records().stream()
-                        .findFirst()
-                        .orElseThrow(() -> Failure.retryable("the key's first use could not be read")))
+                        : read(shard, last.position()))
                 .handle((claim, error) -> {
                     if (error != null && Failure.of(error).kind() != Failure.Kind.GONE) {
                         throw Failure.of(error);
                     }
                     return error != null || claim.rules() == LogRecord.FIRST_RULES;
                 });
+    }
+
+    /** Whether a release that knew only one primary term is known to have logged this claim. */
+    CompletableFuture<Boolean> predatesOwnTerms(Ack claim) {
+        return read(claim.shard(), claim.position())
+                .handle((record, error) -> error == null && record.rules() < LogRecord.RARE_DATES_RULES);
+    }
+
+    private CompletableFuture<LogRecord> read(int shard, long position) {
+        return cluster.read(shard, position, 1, READ_WAIT)
+                .thenApply(excerpt -> excerpt.decode(1).records().stream()
+                        .findFirst()
+                        .orElseThrow(() -> Failure.retryable("the key's first use could not be read")));
     }
 
     private static Failure conflict() {

@@ -1,0 +1,44 @@
+package dev.shardlog.gateway.documents;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.client.api.LogPage;
+import dev.shardlog.gateway.calls.ClusterCalls;
+import dev.shardlog.gateway.calls.Excerpt;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KeyClaimsTest {
+    @ParameterizedTest
+    @CsvSource({"1,true", "3,true", "4,false"})
+    void theRulesOfAClaimTellWhetherItsReleaseKnewOwnTerms(int rules, boolean predates) {
+        LogRecord claim = new LogRecord(7, 100, Write.upsert("shop", "a", "{}"), rules, 0);
+        Excerpt found = limit -> new LogPage(List.of(claim), 8, "0-1-0", "brokers");
+
+        assertThat(predatesOwnTerms(completedFuture(found))).isCompletedWithValue(predates);
+    }
+
+    @Test
+    void aClaimThatCannotBeReadFailsNoLoggedWrite() {
+        assertThat(predatesOwnTerms(failedFuture(Failure.retryable("no broker answers"))))
+                .isCompletedWithValue(false);
+    }
+
+    private static CompletableFuture<Boolean> predatesOwnTerms(CompletableFuture<Excerpt> read) {
+        ClusterCalls cluster = (ClusterCalls) Proxy.newProxyInstance(
+                ClusterCalls.class.getClassLoader(),
+                new Class<?>[] {ClusterCalls.class},
+                (proxy, method, args) -> read);
+        return new KeyClaims(cluster, null, request -> 0).predatesOwnTerms(new Ack(0, 7, 100));
+    }
+}
