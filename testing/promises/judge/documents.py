@@ -1,6 +1,8 @@
 """Replays the log by OpenSearch's rules, and checks that this explains each answer, get, search and rejection."""
 
 from bisect import bisect_left
+from collections import defaultdict
+from itertools import pairwise
 from math import inf
 
 from judge.witness import Sent, generation_of, is_replayed
@@ -13,10 +15,29 @@ def is_rejected(record, old):
     return (not old and record["op"] in ("set", "add")) or isinstance(record.get("doc", {}).get("n"), str)
 
 
+def takeovers(run):
+    """By shard, the timestamps at which a new owner ended the last one's segment. A copy has the epoch 0."""
+    times = defaultdict(set)
+    for view in (view for listing in run.events["chains"] for view in listing["shards"] or []):
+        for old, new in pairwise(view["segments"]):
+            if old["ended_at"] and 0 < int(old["id"].split("-")[1]) < int(new["id"].split("-")[1]):
+                times[view["shard"]].add(old["ended_at"])
+    return times
+
+
+def in_running_time(records, taken_over):
+    """Adds `running` to one shard's records. The time from a record to the next takeover ages no deletion."""
+    skipped, last = 0, inf
+    for position, record in records.items():
+        skipped += max((at - last for at in taken_over if last < at <= record["timestamp"]), default=0)
+        last = record["timestamp"]
+        yield position, record | {"running": last - skipped}
+
+
 def replay(run):
-    states, deletions = {}, {}
+    states, deletions, taken_over = {}, {}, takeovers(run)
     for shard, records in run.log.items():
-        for position, record in records.items():
+        for position, record in in_running_time(records, taken_over[shard]):
             sent, key = run.owner.get((shard, position)), (record["index"], record["id"])
             if not sent or not is_replayed(record["index"]):
                 continue
@@ -41,7 +62,7 @@ def apply_append(record, old):
 def apply_action(run, sent, record, old, deletions):
     key, options = (record["index"], record["id"]), sent.options
     deleted, deleted_at, deleter = deletions.get(key, (-1, -inf, None))
-    remembered = record["timestamp"] - deleted_at < DELETION_MEMORY * 1e6
+    remembered = record["running"] - deleted_at < DELETION_MEMORY * 1e6
     before = old[0] if old else deleted if remembered else -1
     version, new = options.get("version", max(before, 0) + 1), old
     if sent.verb == "update" and not old:
@@ -57,7 +78,7 @@ def apply_action(run, sent, record, old, deletions):
     else:
         if sent.verb == "delete":
             new, status, result = None, 200 if old else 404, "deleted" if old else "not_found"
-            deletions[key] = version, record["timestamp"], sent
+            deletions[key] = version, record["running"], sent
         else:
             new = [version, record["position"], old[2] | sent.doc if sent.verb == "update" else sent.doc]
             status, result = (200, "updated") if old else (201, "created")
@@ -69,6 +90,7 @@ def apply_action(run, sent, record, old, deletions):
         expected = {"status": status, "result": result, "_version": version, "_seq_no": record["position"]}
     if sent.answer:
         run.counts["compare-and-sets"] += "if_seq_no" in options
+        run.counts["forgotten deletions"] += expected["status"] == 201 and deleted >= 0 and not remembered
         run.counts["conflicts"] += expected["status"] == 409
         run.require(
             expected.items() <= sent.answer.items(), "true answers", lambda: f"{sent}: {sent.answer}, not {expected}"
