@@ -75,13 +75,14 @@ def runbook_upgrade(trial):
     clients.switching.clear()
     trial.rest(1)
     trial.settle_on("brokers")
-    command(trial, "switch", "--no-guard", "--to", "objects", "--shards", "0-3")
+    command(trial, "switch", "--to", "objects", "--shards", "0-3")
     trial.rest(3)
 
     def settled_facts():
         commit = "POST", "/_log/consumers/warehouse/_commit", {"positions": {}}
         consumers = api.insist("GET", "/_log/consumers")["body"]["consumers"]
-        tokens = api.insist("GET", "/_tokens")["body"]["tokens"]
+        unlimited = {"indexes": [], "expires_at": None}  # 0.4.0 lists neither.
+        tokens = [unlimited | token for token in api.insist("GET", "/_tokens")["body"]["tokens"]]
         return {
             "consumer": [(c["owner"], c["positions"]) for c in consumers if c["name"] == "warehouse"],
             "commits": [api.insist(*commit, headers=headers)["status"] for headers in (kept, revoked, None)],
