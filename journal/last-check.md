@@ -2,6 +2,7 @@
 
 A tester, a model that wrote none of the product, ran [the outside checker](../docs/internals/outside-checker.md) on `39985612`. The bench and the second `runbook-upgrade` ran on `9a93fea7`.
 **No write was lost, doubled or reordered, and no answer was wrong.** Some answers were late, and one open bug costs more than was stated.
+In [the third check](#the-third-check), on starved cores, three switches did not settle and one cut failed searches.
 
 ## Method
 
@@ -47,7 +48,7 @@ The bench ran the three failures together on 256 shards. Its nodes share one ses
 
 A lack of CPU is the likely cause of these waits. `three-failures.json` has since passed three of three on a quiet machine at `6f1855d9`, with longest waits of 3.8 to 4.0 s.
 
-## The repeat on the last code
+## The second check
 
 Another tester, also a model, judged a repeat on `ceab394a`, with the same seeds and limits and a load of up to 200. Of 25 runs, **18 passed, five were late, and two failed otherwise**.
 No write was lost, doubled or reordered. The records had 1,070,735 appended writes, 107,775 document writes and 134,178 gets.
@@ -61,10 +62,42 @@ No write was lost, doubled or reordered. The records had 1,070,735 appended writ
 | `recoveries 9123` | 57 answers differed from the judge's replay, since deletions were remembered past 60 s: one for 67 s, with no owner for about 49 of them. That [is the design](running-time.md), but the manual did not say so |
 
 The manual now says so. A judge that leaves out the time between owners (fe648220) passes that record, and gives the other 23 their old verdicts.
-A reviewer found that it also skips idle time after a takeover, and so is less strict. It was taken out, and `recoveries` can still fail in this way.
+A reviewer found that it also skips idle time after a takeover, and so is less strict. It was taken out, and replaced in the third check.
 That record does not show that a deletion is ever forgotten.
 
 Beside these runs, the tester found **two wrong answers in health's recoverable age** ([wrong-113](check-of-the-fixes-of-losses.md)). The runs were not repeated on their fix, `1078be07`.
+
+## The third check
+
+A third tester, a model, ran the same seeds and limits on `78c29986`, and added `archives 9127`, `lost-brokers 9128` and `new-field-in-outage`. The load reached 340, and most runs' nodes queued 5 to 7 s for each second on a core.
+Of 28 runs, **6 passed, 15 were late, and 7 failed otherwise**. No write was lost, doubled or reordered, though four runs stopped before their last checks. The records had 831,399 appended writes, 72,854 document writes and 89,153 gets.
+Those seven, but for `recoveries`, and `three-failures` then ran once more, three at a time.
+
+| Runs | Result | Second run |
+|---|---|---|
+| `lost-brokers`, `restores`, `partitions`, `new-field-in-outage`, `upgrade`, and the bench's `three-failures.json` | Passed. The bench ran on calm cores, and its longest wait was 4.0 s | |
+| `outages`, `archives`, `backends` | **An order to objects had not settled after 90 s** with no fault. In the two records that were read, shards moved and fell back again and again, health said so, and writes went on | All passed, queueing 0.5 to 0.9 s a second |
+| `detours` | In one cut of ten, between two zones, **searches with `max_staleness=0` got 503 on every node** about 5 s in. Writes, gets and consumers went on | Passed, queueing 0.9 s a second |
+| The 15 that no other row names | **Late.** Over all runs, 235 appends and 26 holds. Some had no answer when their client gave up, after 4 or 10 s | `three-failures` was late again, by a node that had just woken: 2.9 s, on full cores |
+| `recoveries`, `power` | 37 answers differed from the replay, all by deletions that were remembered across an outage, as the manual says. `power` was late too | `power` had three late holds, on full cores |
+| `runbook-upgrade` | The scenario gave 0.4.0 an option of 0.5.0 | It took the tokens' two new, empty fields for a change. With both mended, a third run passed |
+
+A lack of CPU is the likely cause of the unsettled orders and the 503s. One calm run of each does not prove that, and 0.4.0 was not run under the same load.
+
+The judge now leaves out only the time from a shard's last record to the next takeover, which it reads from the chains. That clears those 37 answers and the second check's record, and changes no other verdict of this check.
+It fails the same record if the takeovers are dated 80 s earlier. No record yet shows that a deletion is ever forgotten.
+
+| Promise | Verdict in the third check |
+|---|---|
+| Those [below](#the-promises) on saved writes, order, true answers, restores, recoveries and 0.4.0's data | Held |
+| An answer or a refusal within 2 s, or when the hold ends | **Late** |
+| A switch converges, and searches go round a failed link | **Broken** on starved cores, and held on calmer ones |
+| Gets and searches go on without the metadata, also past another index's new field | Held |
+| New: segments leave the brokers and read the same from the bucket, and writes go on without the bucket | Held |
+| New: a recovery without brokers loses at most a minute | Held |
+| New: `create`, `/readyz`, SIGTERM, limited and expiring tokens, the guarded switch, and scores in one round | Held in [separate trials](check-of-the-archive-and-rollouts.md) on `473c4312`, and not checked on this commit |
+| New: secrets that change with no restart, the forecast, the logs of requests, containers, and two hours of brokers' disks at their real length | Not checked |
+| The rest that is not checked below, but for `--accept-loss` and the archive | Not checked |
 
 ## The promises
 
