@@ -21,7 +21,7 @@ At 88beb1c2, the 17 cases of 0.4.0's open losses and wrong answers that had pass
 | Case | Cause | What became of it |
 |---|---|---|
 | crash-7, `split_stops_the_store` | A regression, [crash-90](bugs/crash-90.md): downloads ran an indexer out of heap, in three runs of three | Fixed. It then passed three of three. Two runs before those did not reach their check: a new build's `up` took over 90 s |
-| hang-7, `new_field_stops_other_indexes` | The open rest of [hang-7](bugs/hang-7.md) | Still open. `MetadataOutageTest.anAppendWithANewFieldHoldsUpNoOtherIndex` is expected to fail |
+| hang-7, `new_field_stops_other_indexes` | The open rest of [hang-7](bugs/hang-7.md) | Fixed later, by [overtaking](overtaking.md) |
 | hang-9, `readers_stall_the_writer` | A write waited 0.90 s, against a limit of 0.5, at a load of about 150. The shard stayed. Most likely the busy machine: see below | No change |
 
 That run of hang-9 recorded no scheduling. So three more ran beside three of 0.4.0, at a load of 67 to 93, with the kernel's counts for each thread.
@@ -53,3 +53,13 @@ The other eleven cannot pass as written. Each passed in a copy with another set-
 | hang-42, `bucket_stalls_in_a_backlog` | The same | First pauses the indexers, after which no feed is paced for them. None of 52 searches failed | `LagTest.aReplicaInABacklogAnswersAgainOnceWritesArrive` |
 
 The tests of loss-30 run real processes, and also demand the writes of the lost time. The others check the same rule in the simulator or on one class, so they would miss a fault that only whole nodes show.
+
+## Again, at 712b055d
+
+That build has the brokers' log in the bucket, probes and the guarded switch. The same 17 cases of 0.4.0's losses and wrong answers passed, and so did the four of acceptance.
+Of the first 110 cases of fixed bugs, two failed that had passed before.
+
+| Case | Cause | What became of it |
+|---|---|---|
+| wrong-15, `keyed_resend_through_an_alias_across_the_upgrade` | A regression: the resend's items had another `_primary_term` | [Fixed](bugs/wrong-15.md). It then passed unchanged |
+| loss-5, `new_broker_at_a_stopped_brokers_address` | It moves a broker to its next port, which is now that broker's port for probes. The broker stayed down, and its shards waited | A copy that moves it by two ports passed. Its first run, at a load of 400, did not reach its check |

@@ -76,3 +76,21 @@ A shorter limit makes more switches bounce. These are simulated switches, of 30 
 
 With each link's commit delayed by 180 ms, three seeds of eight in `StallTest` waited about 1,030 ms before, and none waited a second with 750. **No real run has shown the gain.**
 The brownout alone, at `--scale 0.5` on shared cores, cost **1,198**, **1,465** and 910 with it. Its cost was shown and its gain was not, so the limit is 800 again. The trial is fcffdd59.
+
+## On 32 quiet cores
+
+Three runs each, on a machine that ran nothing else. No promise was broken. [The manual](../docs/performance.md#overload-and-outages) has the latest figures.
+
+- `worst-day.json` passed three of three at `1078be07`, where 0.4.0 passed two, and again at `712b055d`. So its misses above came with the lack of cores.
+- `query-overload.json` and `catching-up.json` failed all three at `8f2ece77`. It was a wrong guess that `catching-up.json` only lacked cores: it used 8 of the 32.
+- In an overload of queries, prices took seconds to show. The scenario does not check that.
+
+`storefront-peak.json`'s load at 100,000 writes and 2,500 queries a second failed every run, and the generator ran late in each. The first two builds ran in turn. Times are in ms.
+
+| Build | Acknowledgement p99 on brokers | Query p99 | Entries paced, thousands |
+|---|---|---|---|
+| `6f1855d9` | 1,993, 56, 83 | 497, 400, 565 | 728, 104, 1,398 |
+| `2984f420`: more search workers, and hang-91's fix | 59, 86, 100 | 444, 703, 685 | 22, 162, 296 |
+| `5c5c28e1`: a first [limit on surges](surges.md), and a busier host | 361, 35,815, 158 | Infinite, infinite, 654 | 1,612, 3,988, 607 |
+
+Once the last build fell behind, a write took 5 to 15 attempts. From reading, each paced queue of the Java client resends every 100 ms, however long it has been refused. That is untested, and unchanged.
