@@ -18,6 +18,7 @@ import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.status.Preflight;
 import dev.shardlog.documents.mapping.AliasHistory;
+import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.Excerpt;
@@ -203,12 +204,18 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     @Override
     public CompletableFuture<ClusterState> commit(Command command) {
         return fromLeader(() -> {
-            if (!beforeCommits.isEmpty()) {
+            if (!beforeCommits.isEmpty() && !isFromPatrol(command)) {
                 beforeCommits.remove().run();
             }
             apply(command);
             return state;
         });
+    }
+
+    /** A gateway commits this by itself, a second after its start, so it must not use up a test's hook. */
+    private boolean isFromPatrol(Command command) {
+        return command instanceof Command.Put put
+                && put.expected().equals(Creations.complete(state).expected());
     }
 
     @Override

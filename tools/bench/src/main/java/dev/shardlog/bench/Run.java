@@ -41,6 +41,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -256,7 +257,7 @@ public final class Run {
         Scenario scenario = stage.scenario();
         if (indexed && stage.part().leads()) {
             String mappings = "{\"mappings\": " + stage.workload().catalog().mappings() + "}";
-            Calls.await(stage.api().call("PUT", "/" + stage.index(), mappings));
+            createIndex(mappings);
         }
         if (indexed && !stage.part().leads()) {
             awaitIndex();
@@ -314,6 +315,21 @@ public final class Run {
                 }),
                 INDEXING_PATIENCE,
                 Duration.ofMillis(500));
+    }
+
+    private void createIndex(String mappings) throws InterruptedException {
+        AtomicInteger attempts = new AtomicInteger();
+        try {
+            Calls.insist(() -> {
+                attempts.incrementAndGet();
+                return stage.api().call("PUT", "/" + stage.index(), mappings);
+            });
+        } catch (Failure failure) {
+            // An attempt that got no answer may have created it.
+            if (attempts.get() == 1 || !failure.label().equals("resource_already_exists_exception")) {
+                throw failure;
+            }
+        }
     }
 
     private void awaitIndex() throws InterruptedException {
