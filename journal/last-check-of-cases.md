@@ -57,7 +57,7 @@ The tests of loss-30 run real processes, and also demand the writes of the lost 
 ## Again, at 712b055d
 
 That build has the brokers' log in the bucket, probes and the guarded switch. The same 17 cases of 0.4.0's losses and wrong answers passed, and so did the four of acceptance.
-Of the first 110 cases of fixed bugs, two failed that had passed before.
+Of the first 110 of the 164 cases of fixed bugs, two failed that had passed before.
 
 | Case | Cause | What became of it |
 |---|---|---|

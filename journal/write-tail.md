@@ -51,6 +51,9 @@ The bad runs had spells of 1 to 3 s in which a journal's write and sync took up 
 This disk [slows with the bytes in rotation](highest-rate.md), so the late trims are the likely cause. But they and the compiler's flags were changed together, so neither is shown alone.
 All three changes were kept, the flags only where a local cluster has two cores for each node. What the shorter gaps cost a crowded storefront was not measured.
 
+At `78c29986`, on a busy host and in turn, the p99 was 35, 27 and 9,937 ms on 0.4.0, and 22, 39 and 86 after. The nodes took 7.4, 6.8 and 6.5 cores, and then 8.2, 8.0 and 8.4.
+The whole database at 100,000 writes a second [missed two goals](../docs/performance.md#the-switch-in-the-whole-database) there that it had met. The copy of the brokers' log and the shorter gaps are the suspects; neither was tried alone.
+
 The new timings made a case of `FullOfOpenSegmentsTest` fail: brokers' small reserve ran out after 25 of 64 shards had cut to it. Each shard drew its own backend to try, so few shared a commit, which takes a page.
 A round of cuts now draws once. A reserve that is used up still stops cleanup, as in [hang-4](bugs/hang-4.md).
 

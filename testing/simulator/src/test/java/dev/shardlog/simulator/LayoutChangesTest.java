@@ -201,8 +201,13 @@ final class LayoutChangesTest {
     void aSplitThatIsTakenBackLeavesThePartitionsAsTheyWere() {
         Shop shop = new Shop(1, 4);
         Layout before = shop.layout();
-        shop.cluster.node("indexer-1").kill();
         shop.set(2, 6);
+        // A split that is planned after the death would leave that indexer out, and finish.
+        shop.world.runUntil(
+                Duration.ofSeconds(2),
+                "the split's plan",
+                () -> !shop.layout().next().isEmpty());
+        shop.cluster.node("indexer-1").kill();
         shop.world.runFor(Duration.ofSeconds(10));
         assertThat(shop.layout().next()).hasSize(6);
 
