@@ -27,6 +27,7 @@ final class Twins {
     private static final double SCORE_TOLERANCE = 2e-5;
 
     private static final double TOLERANCE = 1e-9;
+    private static final int MOST_RESENDS = 4;
 
     final Api theirs;
     final Api ours;
@@ -73,10 +74,8 @@ final class Twins {
         requests++;
         Api.Answer expected = theirs.send(method, path, body);
         Api.Answer actual = ours.send(method, path, body);
-        if (actual.status() == 503
-                && actual.json().at("/error/type").asString("").equals(Failure.OVERTAKEN)) {
-            // On busy cores a node stalls, and then refuses an order that may be late. The manual says to send it
-            // again.
+        // On busy cores a node stalls, and then refuses an order that may be late. The manual says to send it again.
+        for (int copy = 0; copy < MOST_RESENDS && isOvertaken(actual); copy++) {
             resent++;
             actual = ours.send(method, path, body);
         }
@@ -98,6 +97,11 @@ final class Twins {
             differences.add("%s%n  for %s %s %.1500s".formatted(difference.getMessage(), method, path, body));
         }
         return expected;
+    }
+
+    private static boolean isOvertaken(Api.Answer answer) {
+        return answer.status() == 503
+                && answer.json().at("/error/type").asString("").equals(Failure.OVERTAKEN);
     }
 
     /** Shows the shortest differences, which are the easiest to follow. */
