@@ -41,7 +41,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -318,15 +318,19 @@ public final class Run {
     }
 
     private void createIndex(String mappings) throws InterruptedException {
-        AtomicInteger attempts = new AtomicInteger();
+        AtomicBoolean inDoubt = new AtomicBoolean();
         try {
-            Calls.insist(() -> {
-                attempts.incrementAndGet();
-                return stage.api().call("PUT", "/" + stage.index(), mappings);
-            });
+            Calls.insist(() -> stage.api()
+                    .call("PUT", "/" + stage.index(), mappings)
+                    .exceptionally(error -> {
+                        Failure failure = Failure.of(error);
+                        stage.say().accept("creating the index failed: " + failure.getMessage());
+                        inDoubt.compareAndSet(false, failure.kind() == Failure.Kind.UNKNOWN);
+                        throw failure;
+                    }));
         } catch (Failure failure) {
             // An attempt that got no answer may have created it.
-            if (attempts.get() == 1 || !failure.label().equals("resource_already_exists_exception")) {
+            if (!inDoubt.get() || !failure.label().equals("resource_already_exists_exception")) {
                 throw failure;
             }
         }

@@ -245,21 +245,24 @@ final class ActionWriter {
             long claimMicros = claim.timestamp();
             return log(request, ProducerId.claimed(key.hash(), claimMicros), 1, new ProducerId(claimMicros, key.hash()))
                     .thenCompose(logged -> findOutcomes(state, request))
-                    .thenCompose(acks -> keepFirstTerms(request.items(), claim).thenApply(done -> acks));
+                    .thenCompose(acks -> keepFirstTerms(request, claim).thenApply(done -> acks));
         });
     }
 
     /** A resend across the upgrade gets the terms of its first answer. That was a full stop, so its claim is older than this process. */
-    private CompletableFuture<?> keepFirstTerms(List<Item> items, Ack claim) {
+    private CompletableFuture<?> keepFirstTerms(Request request, Ack claim) {
+        List<Item> items = request.items();
         long startMicros = clock.getAsLong() - (loop.nowNs() - startNs) / 1000;
         if (claim.timestamp() >= startMicros || items.stream().noneMatch(item -> item.term > PrimaryTerms.PLAIN)) {
             return Done.now();
         }
-        return claims.predatesOwnTerms(claim).thenAccept(predates -> {
-            if (predates) {
-                items.forEach(item -> item.term = PrimaryTerms.PLAIN);
-            }
-        });
+        return loop.within(timeToAnswer(request), "reading the claim", claims.predatesOwnTerms(claim))
+                .exceptionally(late -> false)
+                .thenAccept(predates -> {
+                    if (predates) {
+                        items.forEach(item -> item.term = PrimaryTerms.PLAIN);
+                    }
+                });
     }
 
     /**
