@@ -31,7 +31,7 @@ final class InnerHits {
     byte[] search() {
         ObjectNode topHits = Json.object();
         for (JsonNode list : lists) {
-            Json.scalar("name", list.path("name"));
+            Json.memberName("name", list.path("name"));
             ObjectNode options = topHits.putObject("list" + topHits.size())
                     .putObject("top_hits")
                     .put("track_scores", list.path("sort").toString().contains("\"_score\""))

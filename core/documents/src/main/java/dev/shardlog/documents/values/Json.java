@@ -162,4 +162,13 @@ public final class Json {
         }
         return Integer.parseInt(text);
     }
+
+    /** A scalar that an answer uses as a member's name. Clients' parsers refuse half of a surrogate pair there. */
+    public static String memberName(String option, JsonNode json) {
+        String name = scalar(option, json);
+        if (name.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+            throw Failure.invalid("[" + option + "] has half of a surrogate pair");
+        }
+        return name;
+    }
 }

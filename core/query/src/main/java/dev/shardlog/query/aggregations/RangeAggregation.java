@@ -93,7 +93,7 @@ public record RangeAggregation(
         double from = Json.number(json, "from", Double.NEGATIVE_INFINITY);
         double to = Json.number(json, "to", Double.POSITIVE_INFINITY);
         String ends = (Double.isInfinite(from) ? "*" : from) + "-" + (Double.isInfinite(to) ? "*" : to);
-        String label = json.has("key") ? Json.scalar("key", json.get("key")) : ends;
+        String label = json.has("key") ? Json.memberName("key", json.get("key")) : ends;
         BigInteger least = wholeEnd(json, "from", LEAST_LONG).max(LEAST_LONG);
         BigInteger greatest = wholeEnd(json, "to", GREATEST_LONG).min(GREATEST_LONG);
         return least.compareTo(greatest) > 0

@@ -52,7 +52,7 @@ public record Nested(String path, Query query, Scoring scoring) implements Query
         if (options.has("inner_hits")) {
             parser.level()
                     .add(new Listing(
-                            Json.scalar(
+                            Json.memberName(
                                     "name",
                                     options.get("inner_hits").has("name")
                                             ? options.at("/inner_hits/name")
