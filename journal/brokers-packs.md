@@ -85,3 +85,8 @@ Of eleven seeds, five move each segment as soon as it ends, and three have the s
 
 - Declaring two brokers lost in a running cluster uses the packs only for ended segments, once they are due to move.
 - A backlog is copied at full speed, four packs at a time in each service. Shards that began together also move together, once an hour.
+
+## A broker waited for ever for a segment that had moved
+
+In the simulator's seed 136, a restarted broker never became ready. Between two of its looks at the metadata, a segment went from announced to moved, so no change named the brokers, and it still took the segment for open.
+`BackendRegistry` now reports that one as dead too. It takes a `broker_retention` near zero, or a broker that hears nothing for that long. The seed is its test.

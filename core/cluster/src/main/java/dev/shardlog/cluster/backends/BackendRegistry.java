@@ -221,7 +221,11 @@ public final class BackendRegistry implements Registry {
             if (shard.chain() != earlier) {
                 shard.chain().compareWith(earlier, removed -> add.accept(removed, new Fate.Dead()), changed -> {
                     // A segment may move to its spare copy, which has the same id.
-                    Segment old = earlier.find(changed.id());
+                    // When last seen, it may only have been announced.
+                    Segment announced = earlier.announced();
+                    Segment old = announced != null && announced.id().equals(changed.id())
+                            ? announced
+                            : earlier.find(changed.id());
                     if (old != null
                             && old.storedAs().equals(changed.storedAs())
                             && !old.backend().equals(changed.backend())) {
