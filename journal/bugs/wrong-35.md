@@ -13,5 +13,21 @@ size. A receipt of 0.4.0 is the checksum alone, and still matches. Keyed request
 
 **Tests.** `ReusedSequenceTest`.
 
-**Open.** A request that shares no shard with the first use meets no shard that knows of that, and is logged as a new one. Asking every shard before every request would
-tell, but would cost a round trip, and let one waiting shard stop all feeds. `aRequestThatSharesNoShardWithTheFirstIsAConflict` is expected to fail.
+## Requests that share no shard
+
+Such a request met no shard that knew of the first use, and was logged as a new one. So was one under an earlier sequence.
+
+**Fix.** `SequenceCheck` asks all the other shards before anything is sent. If one has this sequence or a later one, the request gets only the acks that it already has, or 409.
+
+| Option | |
+|---|---|
+| **Ask every shard, and pass over one that is away** | Taken |
+| Wait for every shard, as named producers do | One broken shard would stop every `_append`, and so would one dead writer in an outage of the metadata. Both break a promise |
+| A claim in the producer's home shard | The same for that shard's producers, and consumers would see a record for each request |
+
+**A wrong turn.** The first form matched the other shards' entries against the request. A refused rival may have logged a part there, and the true resend then got 409.
+
+**Cost.** One more round trip for each `_append`, with one message to each writer and about 30 bytes for each shard. When a shard goes away, appends to the others wait up to 0.45 s, and then 20 ms each. The Java producer is not affected.
+
+**Open: no fix is possible for the rest.** Every shard of the first use is away. The other shards then see just what they would if the sequence were free, and there they must take the request.
+A third place that remembered sequences could be away as well. `otherContentIsAConflictWhileEveryShardOfTheFirstUseIsAway` is expected to fail.

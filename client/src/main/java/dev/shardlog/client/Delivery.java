@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -40,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * that one have been deleted or copied, the rest becomes a request of its own, under a producer that every node derives alike.
  *
  * <p>A named producer's request always asks, and asks every shard. So it cannot follow one that is there only in part, or take the
- * sequence of another, which would leave the name's next holder a wrong {@link ProducerProgress}.
+ * sequence of another, which would leave the name's next holder a wrong {@link ProducerProgress}. Another client's request has a
+ * {@link SequenceCheck}, which waits for no broken shard.
  *
  * <p>Each step depends only on the version of the aliases and on entries that are released, so nodes with one version
  * agree. A node that meets a later version starts again.
@@ -131,18 +133,37 @@ final class Delivery {
     }
 
     private CompletableFuture<Done> deliver(ProducerId producer, Layout present) {
+        if (!mayBeReused() || request.isNamed() || !producer.equals(request.producer())) {
+            return deliver(producer, present, Map.of());
+        }
+        BitSet others = new BitSet();
+        others.set(0, shards);
+        present.parts().forEach(part -> others.clear(part.shard));
+        return router.sequences.findUses(request, others).thenCompose(uses -> deliver(producer, present, uses));
+    }
+
+    /** Only a client can use a sequence twice. A key's claim covers its whole request already. */
+    private boolean mayBeReused() {
+        return request.sender() == Numbered.Sender.CLIENT && !request.producer().isKey();
+    }
+
+    /** @param uses what other shards than the present layout's have under this sequence or a later one */
+    private CompletableFuture<Done> deliver(ProducerId producer, Layout present, Map<Integer, Last> uses) {
         if (!request.isNamed()
+                && uses.isEmpty()
                 && hasIndexes()
                 && names.stream().allMatch(name -> aliases.formerOf(name).isEmpty())) {
             return send(producer, present, present.parts());
         }
-        return inquire(producer).thenCompose(found -> {
+        return inquire(producer).thenCompose(inLayouts -> {
+            Map<Integer, Last> found = new TreeMap<>(uses);
+            found.putAll(inLayouts);
             if (found.values().stream().allMatch(last -> last.sequence() < request.sequence())) {
                 return request.isNamed()
                         ? beginNamed(producer, present, found)
                         : send(producer, present, present.parts());
             }
-            List<Last> logged = found.values().stream()
+            List<Last> logged = inLayouts.values().stream()
                     .filter(last -> last.sequence() == request.sequence())
                     .toList();
             return offload(() -> layoutOf(logged)).thenCompose(layout -> complete(producer, layout, found));
@@ -273,12 +294,9 @@ final class Delivery {
     private Layout layoutAt(long version) {
         @Nullable Write[] writes = resolveAt(version);
         Submission submission = new Submission(request.writes(), (place, ack) -> acks[place] = ack);
-        // Only a client can use a sequence twice. A key's claim covers its whole request already.
-        boolean mayBeReused = request.sender() == Numbered.Sender.CLIENT
-                && !request.producer().isKey();
         return new Layout(
                 writes,
-                mayBeReused
+                mayBeReused()
                         ? submission.splitAsRequest(writes, shards, request.epoch())
                         : submission.split(writes, shards));
     }

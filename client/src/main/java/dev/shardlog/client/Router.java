@@ -185,6 +185,7 @@ public final class Router {
 
     private record Target(int writer, Duration timeout, long aliases, UsedNames pending) {}
 
+    final SequenceCheck sequences;
     private final Loop loop;
     private final Detours detours;
     private final Trigger flush;
@@ -205,6 +206,7 @@ public final class Router {
         this.loop = loop;
         this.routes = routes;
         this.detours = new Detours(loop, network, this::routes, this::resendTo);
+        this.sequences = new SequenceCheck(loop, this::routes, id -> lastEntries(id, 0, 0, UsedNames.NONE));
         this.flush = new Trigger(loop, LINGER, this::flush);
         this.lastPauseNs = loop.nowNs() - loop.timings().slowAnswer().toNanos();
         noteTime(routes);
@@ -326,7 +328,22 @@ public final class Router {
     /** By shard, from writers that know this version of the aliases. If one knew later ones, the router has them by then. */
     CompletableFuture<Map<Integer, LastEntries.Last>> inquire(
             ProducerId producer, long epoch, BitSet asked, long version, UsedNames current, long deadlineNs) {
-        WriterPoll.Question<LastEntries.Last> question = (writer, shards) -> detours.call(
+        WriterPoll.Question<LastEntries.Last> question = lastEntries(producer, epoch, version, current);
+        return new WriterPoll<>(loop, this::routes, asked, epoch == 0 ? "the aliases" : "the producer", question)
+                .run(deadlineNs)
+                .thenApply(found -> {
+                    for (LastEntries.Last last : found.values()) {
+                        if (epoch != 0 && last.forgotten()) {
+                            throw ProducerEpoch.lost(last.shard());
+                        }
+                    }
+                    return found;
+                });
+    }
+
+    private WriterPoll.Question<LastEntries.Last> lastEntries(
+            ProducerId producer, long epoch, long version, UsedNames current) {
+        return (writer, shards) -> detours.call(
                         writer,
                         new LastEntries(
                                 producer,
@@ -340,16 +357,6 @@ public final class Router {
                 .thenApply(answer -> answer.aliases() < version
                         ? Map.of()
                         : answer.shards().stream().collect(toMap(LastEntries.Last::shard, last -> last)));
-        return new WriterPoll<>(loop, this::routes, asked, epoch == 0 ? "the aliases" : "the producer", question)
-                .run(deadlineNs)
-                .thenApply(found -> {
-                    for (LastEntries.Last last : found.values()) {
-                        if (epoch != 0 && last.forgotten()) {
-                            throw ProducerEpoch.lost(last.shard());
-                        }
-                    }
-                    return found;
-                });
     }
 
     /** Any thread may call. */

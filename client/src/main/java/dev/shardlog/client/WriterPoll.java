@@ -46,7 +46,8 @@ final class WriterPoll<T> {
         return loop.retry(PAUSE, () -> deadlineNs - loop.nowNs() > PAUSE.toNanos(), () -> round(deadlineNs));
     }
 
-    private CompletableFuture<Map<Integer, T>> round(long deadlineNs) {
+    /** Asks each writer once. */
+    CompletableFuture<Map<Integer, T>> round(long deadlineNs) {
         Routes current = routes.get();
         Map<Integer, List<Integer>> byOwner = new TreeMap<>();
         open.stream()

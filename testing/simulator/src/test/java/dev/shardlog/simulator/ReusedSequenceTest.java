@@ -1,9 +1,13 @@
 package dev.shardlog.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shardlog.client.Router;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Entry;
@@ -14,7 +18,9 @@ import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.World;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A producer sends other content under a sequence that it has used. */
@@ -26,6 +32,7 @@ class ReusedSequenceTest {
     private final ProducerId producer = ProducerId.issue(scene.app);
     private final Write first = writeTo(0);
     private final Write second = writeTo(1);
+    private StoppedCluster away;
 
     private Write writeTo(int shard) {
         return scene.writes("stock", 200).stream()
@@ -35,8 +42,12 @@ class ReusedSequenceTest {
     }
 
     private List<Ack> append(Write... writes) {
-        return scene.world.await(
-                scene.persist(() -> gateway.appendNumbered(producer, 1, List.of(writes), Duration.ofSeconds(2))));
+        return append(1, writes);
+    }
+
+    private List<Ack> append(long sequence, Write... writes) {
+        return scene.world.await(scene.persist(
+                () -> gateway.appendNumbered(producer, sequence, List.of(writes), Duration.ofSeconds(2))));
     }
 
     private void assertConflict(Write... writes) {
@@ -87,10 +98,64 @@ class ReusedSequenceTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-35", failsWith = "the refusal of other content")
     void aRequestThatSharesNoShardWithTheFirstIsAConflict() {
-        append(first);
+        List<Ack> acks = append(first);
 
         assertConflict(second);
+
+        assertThat(append(first)).isEqualTo(acks);
+        assertThat(scene.readLog()).hasSize(1);
+    }
+
+    @Test
+    void anEarlierSequenceIsAConflictInEveryShard() {
+        append(2, first);
+
+        assertConflict(second);
+    }
+
+    @Test
+    void aLateCopyStillGetsItsAcksAfterALaterRequestToAnotherShard() {
+        List<Ack> acks = append(first);
+        append(2, second);
+
+        assertThat(append(first)).isEqualTo(acks);
+    }
+
+    @Test
+    void aShardThatIsAwayHoldsUpNoOtherAndIsAskedAgainOnceItIsBack() {
+        append(first);
+        Write elsewhere = loseTheFirstShard();
+
+        long startNs = scene.app.nowNs();
+        LongStream.rangeClosed(2, 21).forEach(sequence -> append(sequence, elsewhere));
+        assertThat(Duration.ofNanos(scene.app.nowNs() - startNs)).isLessThan(Duration.ofSeconds(2));
+
+        requireNonNull(away).start();
+        scene.cluster.awaitGreen();
+        append(22, first);
+        assertThatThrownBy(() -> append(22, elsewhere)).hasMessageContaining("other content");
+    }
+
+    @Test
+    @KnownBug(id = "wrong-35", failsWith = "the refusal of other content")
+    void otherContentIsAConflictWhileEveryShardOfTheFirstUseIsAway() {
+        append(first);
+
+        assertConflict(loseTheFirstShard());
+    }
+
+    /** Without the metadata, no writer takes it over. Returns a write to a shard that is left. */
+    private Write loseTheFirstShard() {
+        List<Shard> shards = scene.cluster.state().shards();
+        String owner = shards.getFirst().owner();
+        List<String> names = new ArrayList<>(scene.cluster.names(Role.METADATA));
+        names.add(owner);
+        away = new StoppedCluster(scene.cluster, names);
+        return writeTo(shards.stream()
+                .filter(shard -> !shard.owner().equals(owner))
+                .findFirst()
+                .orElseThrow()
+                .number());
     }
 }
