@@ -68,7 +68,20 @@ public record Aliases(long version, Map<String, Alias> byName) {
                         index == null ? page.unwritable().getOrDefault(alias.getKey(), List.of()) : List.of(index);
                 return !limited.mayUse(alias.getKey()) && indexes.stream().noneMatch(limited::mayUse);
             });
+            own.replaceAll((name, alias) -> withOwnPast(limited, name, alias));
             return new Page(new Aliases(page.part().version(), own), page.next());
+        }
+
+        /** A writer takes no write of such a token to a foreign index, even through an alias, so its producer needs none. */
+        private static Alias withOwnPast(Principal limited, String name, Alias alias) {
+            List<Former> own = alias.former().stream()
+                    .filter(former ->
+                            former.index() == null || name.equals(former.index()) || limited.mayUse(former.index()))
+                    .toList();
+            return new Alias(
+                    alias.index(),
+                    own,
+                    alias.complete() && own.size() == alias.former().size());
         }
 
         @Override

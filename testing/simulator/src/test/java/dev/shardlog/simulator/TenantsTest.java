@@ -12,7 +12,6 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Request;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -101,7 +100,6 @@ class TenantsTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-351", failsWith = "the names that the token is sent")
     void aProducerLearnsNoForeignIndexThatItsAliasOnceHad() {
         http.await("PUT /secret-1", "{\"aliases\":{\"moved\":{}}}");
         http.await("PUT /a-1", "");
@@ -114,6 +112,14 @@ class TenantsTest {
 
         assertThat(shown.part().indexOf("moved")).isEqualTo("a-1");
         assertThat(shown.toString()).as("the names that the token is sent").doesNotContain("secret-1");
+        assertThat(aliasesShownTo("moved").toString()).doesNotContain("secret-1");
+
+        http.await("PUT /a-2", "");
+        http.await("POST /_aliases", """
+                {"actions": [{"remove": {"index": "a-1", "alias": "moved"}},
+                  {"add": {"index": "a-2", "alias": "moved"}}]}""");
+        scene.runMillis(500);
+        assertThat(aliasesShownTo("a-*").part().mayStay("moved", "a-1")).isTrue();
     }
 
     private Aliases.Page aliasesShownTo(String pattern) {
