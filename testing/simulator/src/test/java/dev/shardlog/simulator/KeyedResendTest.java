@@ -3,7 +3,6 @@ package dev.shardlog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +34,6 @@ class KeyedResendTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-280", failsWith = "the resend's term")
     void anAliasThatIsAddedMeanwhileChangesNoTerm() {
         JsonNode first = send("plain/_doc/%d", 0);
         scene.ask("PUT /plain/_alias/shop", "");
@@ -43,6 +41,23 @@ class KeyedResendTest {
         assertThat(send("plain/_doc/%d", 0).required("_primary_term"))
                 .as("the resend's term")
                 .isEqualTo(first.required("_primary_term"));
+        JsonNode later = send("plain/_doc/%d", 1);
+        assertThat(later.required("_primary_term"))
+                .isNotEqualTo(first.required("_primary_term"))
+                .isEqualTo(scene.ask("GET /plain/_doc/1", "").required("_primary_term"));
+        assertThat(send("plain/_doc/%d", 1)).isEqualTo(later);
+    }
+
+    @Test
+    void anAliasThatTakesTheNameMeanwhileChangesNoTerm() {
+        JsonNode first = send("plain/_doc/%d", 0);
+        scene.ask("PUT /v2", "");
+
+        scene.ask(
+                "POST /_aliases",
+                "{'actions':[{'remove_index':{'index':'plain'}},{'add':{'index':'v2','alias':'plain'}}]}");
+
+        assertThat(send("plain/_doc/%d", 0)).isEqualTo(first);
     }
 
     private List<JsonNode> sendAll(String path) {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ElapsedTime;
 import dev.shardlog.cluster.Recoveries;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.WriteRules;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -148,7 +150,7 @@ public final class NameChange {
         return Collections.unmodifiableSet(deleted);
     }
 
-    /** What every writer has to {@linkplain Holds hold} before it is committed: each redirected name, and the index that takes its writes now. */
+    /** What every writer has to {@linkplain Holds hold} before it is committed: each redirected name, the index that takes its writes now, and each whose term changes. */
     public Set<String> namesToHold() {
         Set<String> names = redirected();
         for (String name : List.copyOf(names)) {
@@ -156,7 +158,25 @@ public final class NameChange {
                     Names.writeIndex(name, Names.of(state, name).targets()), name));
         }
         names.addAll(fenced);
+        names.addAll(gettingOwnTerms());
         return names;
+    }
+
+    /** The indexes that it gives terms of their own. A copy is left out, since its job writes to it while the others are held. */
+    private List<String> gettingOwnTerms() {
+        ToLongFunction<String> terms = new PrimaryTerms().in(state);
+        return aliases.entrySet().stream()
+                .filter(alias -> !alias.getValue().isEmpty() && copied.isEmpty())
+                .flatMap(alias -> Stream.of(
+                        alias.getKey(),
+                        requireNonNullElse(
+                                Names.writeIndex(
+                                        alias.getKey(),
+                                        List.copyOf(alias.getValue().values())),
+                                alias.getKey())))
+                .filter(name -> Names.isIndex(state, name) && terms.applyAsLong(name) == PrimaryTerms.PLAIN)
+                .distinct()
+                .toList();
     }
 
     /** The names whose writes it sends to another index, or to another generation. */
@@ -289,6 +309,10 @@ public final class NameChange {
         }
         if (heldAt != null && !ended.isEmpty()) {
             writes.put(Deletion.keyAfter(state), Wire.encode(new Deletion(ended, heldAt)));
+        }
+        List<String> aliased = gettingOwnTerms();
+        if (heldAt != null && !aliased.isEmpty()) {
+            new TermChange(aliased, heldAt, ElapsedTime.millis(state)).addTo(state, writes, removals);
         }
         long newNames = writes.keySet().stream()
                 .filter(key -> key.startsWith(Names.NAMES) && !state.values().containsKey(key))

@@ -3,9 +3,12 @@ package dev.shardlog.documents.mapping;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.runtime.Bytes;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -23,6 +26,7 @@ public final class PrimaryTerms {
     private static final int LEAST_OWN = 1 << 30;
 
     private final AliasHistory history = new AliasHistory();
+    private final Map<String, long[]> changedAt = new HashMap<>();
     private long version = -1;
     private ToLongFunction<String> terms = index -> PLAIN;
 
@@ -51,9 +55,20 @@ public final class PrimaryTerms {
                                     alias.former().stream().map(Aliases.Former::index))
                             .filter(Objects::nonNull)
                             .forEach(aliased::add));
+            changedAt.clear();
+            TermChange.all(state)
+                    .values()
+                    .forEach(change -> change.indexes().forEach(index -> changedAt.put(index, change.positions())));
             version = state.version();
             terms = index -> aliased.contains(index) ? own(index) : PLAIN;
         }
         return terms;
+    }
+
+    /** What an index answered with when it took a recent write. */
+    public long at(ClusterState state, String index, Ack write) {
+        long present = in(state).applyAsLong(index);
+        long[] positions = changedAt.get(index);
+        return positions != null && write.position() < positions[write.shard()] ? PLAIN : present;
     }
 }

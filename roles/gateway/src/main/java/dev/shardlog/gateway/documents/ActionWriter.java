@@ -262,7 +262,11 @@ final class ActionWriter {
                             new ProducerId(claimMicros, hash),
                             adapter))
                     .thenCompose(logged -> findOutcomes(state, request))
-                    .thenCompose(acks -> keepFirstTerms(request, claim.ack()).thenApply(done -> acks));
+                    .thenCompose(acks -> documents
+                            .stateForWriting()
+                            .thenAccept(latest -> dateTerms(latest, request.items()))
+                            .thenCompose(dated -> keepFirstTerms(request, claim.ack()))
+                            .thenApply(done -> acks));
         });
     }
 
@@ -276,6 +280,17 @@ final class ActionWriter {
                         "reading the claim",
                         claims.rulesOf(claim))
                 .thenApply(rules -> rules < LogRecord.FIFTH_RULES ? Numbered.Adapter.NONE : keepingTermsApart(state));
+    }
+
+    /** Gives each write the term that its index had at the write's position, so that every copy of the request gets the same. */
+    private void dateTerms(ClusterState latest, List<Item> items) {
+
+        for (Item item : items) {
+            Ack ack = item.ack;
+            if (ack != null && item.index.equals(item.action.name())) {
+                item.term = documents.access.terms.at(latest, item.index, ack);
+            }
+        }
     }
 
     /** A resend across an upgrade gets the terms of its first answer. An index always takes its own, so they stand if the claim cannot be read. */
