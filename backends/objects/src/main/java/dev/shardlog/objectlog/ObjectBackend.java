@@ -160,10 +160,10 @@ public final class ObjectBackend implements Backend {
     }
 
     @Override
-    public CompletableFuture<List<Survey.Item>> spares(int shard) {
+    public CompletableFuture<List<Survey.Item>> spares(int shard, List<Survey.Left> left) {
         return isRemoved()
                 ? CompletableFuture.completedFuture(List.of())
-                : search(new SurveySpares(shard)).thenApply(Survey::segments);
+                : search(new SurveySpares(shard, left)).thenApply(Survey::segments);
     }
 
     @Override

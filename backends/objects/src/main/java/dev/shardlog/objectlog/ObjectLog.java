@@ -8,6 +8,7 @@ import dev.shardlog.loglet.Fitness;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.ReleasedLog;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.loglet.Survey;
 import dev.shardlog.objectlog.catalog.BucketScans;
 import dev.shardlog.objectlog.catalog.BucketSurvey;
 import dev.shardlog.objectlog.catalog.Fences;
@@ -37,7 +38,6 @@ import dev.shardlog.objectlog.service.ServiceMessages.Tail;
 import dev.shardlog.objectlog.service.ServiceMessages.UploadBlocks;
 import dev.shardlog.objectlog.service.ServiceMessages.UploadInReserve;
 import dev.shardlog.objectlog.spare.SparePacker;
-import dev.shardlog.objectlog.spare.SpareStore;
 import dev.shardlog.objectlog.upload.UploadIntake;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
@@ -82,8 +82,6 @@ public final class ObjectLog {
     private final Fetcher fetcher;
     private final LostObjects losses;
 
-    private final SpareStore spares;
-
     private UploadIntake intake;
     private @Nullable SparePacker packer;
 
@@ -105,8 +103,9 @@ public final class ObjectLog {
                 request -> intakeOf(request.incarnation()).storeInReserve(request));
         network.serve(SealUploads.class, this::seal);
         network.serve(SurveyUploads.class, new BucketSurvey(context, surveys)::of);
-        spares = new SpareStore(context);
-        network.serve(SurveySpares.class, request -> spares.survey(request.shard()));
+        network.serve(
+                SurveySpares.class,
+                request -> packer == null ? completedFuture(new Survey(List.of(), List.of())) : packer.survey(request));
         network.serve(KeepSpare.class, this::keepSpare);
         SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
         network.serve(ReadUploads.class, read -> watched(reader.read(read)));
@@ -140,7 +139,7 @@ public final class ObjectLog {
 
     /** From now on it takes its part in keeping a spare copy of that log, which is at most about a period behind. */
     public void keepSpareOf(ReleasedLog log, Duration period) {
-        packer = new SparePacker(context, spares, log, period);
+        packer = new SparePacker(context, log, period);
     }
 
     /** A service that cannot use the bucket misses objects too, which says nothing of the bucket. */

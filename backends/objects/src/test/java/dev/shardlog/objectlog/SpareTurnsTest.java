@@ -62,6 +62,7 @@ final class SpareTurnsTest {
 
     private final class Log implements ReleasedLog {
         private final int shards;
+        private final long run = seconds;
 
         Log(int shards) {
             this.shards = shards;
@@ -75,6 +76,26 @@ final class SpareTurnsTest {
         @Override
         public Optional<String> obstacle() {
             return Optional.empty();
+        }
+
+        @Override
+        public long run() {
+            return run;
+        }
+
+        @Override
+        public List<Long> runs() {
+            throw new AssertionError();
+        }
+
+        @Override
+        public boolean isOnRecord(SegmentId id) {
+            return true;
+        }
+
+        @Override
+        public Duration elapsed() {
+            return Duration.ofSeconds(seconds);
         }
 
         @Override

@@ -234,7 +234,8 @@ public record Chain(
         }
         List<Segment> longer = new ArrayList<>(segments);
         if (last != null) {
-            longer.set(longer.size() - 1, last.ended(link.end()));
+            String spare = link.spare();
+            longer.set(longer.size() - 1, (spare == null ? last : last.inSpareOf(spare)).ended(link.end()));
         }
         longer.add(last == null ? next : next.sharingPlaceWith(last));
         return new Chain(epoch, copies, List.copyOf(longer));
@@ -260,9 +261,7 @@ public record Chain(
     /** Lets a backend's spare copy of an ended segment take its place, under the same id. */
     public Chain archive(SegmentId id, String backend) {
         Segment segment = storedAs(id);
-        return segment != null && segment.end() != null
-                ? with(segment.movedTo(new Destination(backend, Placement.SPARE)))
-                : this;
+        return segment != null && segment.end() != null ? with(segment.inSpareOf(backend)) : this;
     }
 
     /** Whether the segment that is stored under this id has given way to its spare copy. */

@@ -45,8 +45,8 @@ public final class ChainReader {
     }
 
     /** See {@link Backend#spares}. */
-    CompletableFuture<List<Survey.Item>> spares(String backend, int shard) {
-        return backends.apply(backend).spares(shard);
+    CompletableFuture<List<Survey.Item>> spares(String backend, int shard, List<Survey.Left> left) {
+        return backends.apply(backend).spares(shard, left);
     }
 
     /** The block that covers an offset of an ended segment. */

@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,15 +98,29 @@ final class ChainRebuild {
 
     private CompletableFuture<Done> addSpares() {
         return Futures.all(scope.backends().stream()
-                        .map(backend -> reader.spares(backend, scope.shard())
+                        .map(backend -> reader.spares(backend, scope.shard(), mayBeShortOutside(backend))
                                 .thenAccept(spares -> spares.forEach(spare -> addSpare(backend, spare))))
                         .toList())
                 .thenApply(listed -> Done.DONE);
     }
 
+    private List<Survey.Left> mayBeShortOutside(String backend) {
+        return Stream.concat(chain.segments().stream(), stored.values().stream())
+                .filter(segment -> !segment.backend().equals(backend))
+                .map(Segment::storedAs)
+                .distinct()
+                .map(id -> new Survey.Left(id, lengthOf(id)))
+                .filter(left -> !(chain.fate(left.id()) instanceof Fate.Ended(long length)) || left.length() < length)
+                .toList();
+    }
+
+    private long lengthOf(SegmentId id) {
+        Segment left = stored.get(id);
+        return left == null ? 0 : left.length();
+    }
+
     private void addSpare(String backend, Survey.Item spare) {
-        Segment left = stored.get(spare.id());
-        if (spare.id().epoch() < mark.firstNewEpoch() && spare.length() > (left == null ? 0 : left.length())) {
+        if (spare.id().epoch() < mark.firstNewEpoch() && spare.length() > lengthOf(spare.id())) {
             store(backend, spare);
         }
     }

@@ -80,7 +80,14 @@ public final class Inheritance {
     Link linkTo(Segment first, long nowMicros) {
         Segment.End end = new Segment.End(length, nowMicros, 0);
         if (marked == null) {
-            return new Link(last == null ? null : last.id(), end, first, adopted, gap, null);
+            return new Link(
+                    last == null ? null : last.id(),
+                    end,
+                    first,
+                    adopted,
+                    gap,
+                    null,
+                    last == null ? null : last.spare());
         }
         List<Segment> all = new ArrayList<>(ended);
         if (last != null) {
@@ -93,6 +100,6 @@ public final class Inheritance {
             all.addFirst(all.isEmpty() ? empty : empty.ended(new Segment.End(0, nowMicros, 0)));
         }
         ChainPatch rebuilt = ChainPatch.between(marked, new Chain(marked.epoch(), marked.copies(), all));
-        return new Link(all.isEmpty() ? null : all.getLast().id(), end, first, null, gap, rebuilt);
+        return new Link(all.isEmpty() ? null : all.getLast().id(), end, first, null, gap, rebuilt, null);
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param adopted the link that an earlier owner could not commit, if {@code last} is the segment that it had announced
  * @param gap how many positions are skipped between the two segments
  * @param rebuilt what a rebuild has found, if the chain is marked for one. {@code last} is then the open segment of the result
+ * @param spare the backend whose spare copy takes the place of {@code last}, if only that reaches its end
  */
 public record Link(
         @Nullable SegmentId last,
@@ -18,9 +19,10 @@ public record Link(
         Segment next,
         @Nullable Link adopted,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long gap,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ChainPatch rebuilt) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ChainPatch rebuilt,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String spare) {
     public Link(@Nullable SegmentId last, Segment.End end, Segment next, @Nullable Link adopted) {
-        this(last, end, next, adopted, 0, null);
+        this(last, end, next, adopted, 0, null, null);
     }
 
     public Link(@Nullable SegmentId last, Segment.End end, Segment next) {

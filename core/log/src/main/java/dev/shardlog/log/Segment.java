@@ -79,6 +79,16 @@ public record Segment(
         return storedAs() + (placement.equals(Placement.SPARE) ? "-archived" : "");
     }
 
+    /** Its backend, if it lies in a spare copy. */
+    @Nullable
+    String spare() {
+        return placement.equals(Placement.SPARE) ? backend : null;
+    }
+
+    Segment inSpareOf(String keeper) {
+        return movedTo(new Destination(keeper, Placement.SPARE));
+    }
+
     public long offsetOf(long position) {
         return position - start + openingLength();
     }

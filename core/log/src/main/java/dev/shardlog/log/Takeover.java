@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.Survey;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a new owner does before it writes: seal the open segment, find its tail, and rebuild the producer table as of
@@ -57,8 +59,13 @@ public final class Takeover {
      * {@link Failure}, whatever the backends hold or answer. One that is not transient says that the shard is broken.
      */
     public CompletableFuture<Inheritance> run() {
+        return run(null);
+    }
+
+    /** @param keeper if the open segment's backend may have lost its end, the backend whose spare copy counts where it is longer */
+    public CompletableFuture<Inheritance> run(@Nullable String keeper) {
         Segment last = chain.open();
-        return last == null ? completedFuture(nothing()) : guarded(() -> inherit(last));
+        return last == null ? completedFuture(nothing()) : guarded(() -> inherit(last, keeper));
     }
 
     /** The same, for a chain that is marked for a rebuild. */
@@ -95,16 +102,34 @@ public final class Takeover {
         });
     }
 
-    private CompletableFuture<Inheritance> inherit(Segment open) {
+    private CompletableFuture<Inheritance> inherit(Segment open, @Nullable String keeper) {
         CompletableFuture<Long> tail = findTail(reader.loglet(open));
         Supplier<CompletableFuture<Inheritance>> fromOpen =
-                () -> tail.thenCompose(length -> restore(allButLast(chain.segments()), open, length));
+                () -> tail.thenCompose(length -> restoreLonger(open, length, keeper));
         Segment announced = chain.announced();
         if (announced == null || announced.id().epoch() == chain.epoch()) {
             return fromOpen.get();
         }
         return findTail(reader.loglet(announced))
                 .thenCompose(length -> length == 0 ? fromOpen.get() : adopt(open, announced, length));
+    }
+
+    private CompletableFuture<Inheritance> restoreLonger(Segment open, long length, @Nullable String keeper) {
+        List<Segment> ended = allButLast(chain.segments());
+        if (keeper == null) {
+            return restore(ended, open, length);
+        }
+        return reader.spares(keeper, open.id().shard(), List.of(new Survey.Left(open.id(), length)))
+                .exceptionally(error -> {
+                    throw Failure.retryable(
+                            "the bucket's copy of its last writes, or for archive=off to go on without it ("
+                                    + Failure.of(error).getMessage() + ")");
+                })
+                .thenCompose(spares -> spares.stream()
+                        .filter(spare -> spare.id().equals(open.id()))
+                        .findFirst()
+                        .map(spare -> restore(ended, open.inSpareOf(keeper), spare.length()))
+                        .orElseGet(() -> restore(ended, open, length)));
     }
 
     private CompletableFuture<Inheritance> adopt(Segment open, Segment announced, long length) {

@@ -36,10 +36,11 @@ public interface Backend {
     }
 
     /**
-     * Lists the segments of a shard of which this backend has a spare copy, made from a {@link ReleasedLog}. Each is a prefix of
-     * released blocks, and can be read here with the placement that is given. It may list less than there is, and dead ones too.
+     * Finds the spare copies, made from a {@link ReleasedLog}, that are longer than what is left of their segments, and those of
+     * segments that a recovered chain lacks. Each is a prefix of released blocks, and can be read here with the placement that is
+     * given. It fails transiently rather than show less than there is.
      */
-    default CompletableFuture<List<Survey.Item>> spares(int shard) {
+    default CompletableFuture<List<Survey.Item>> spares(int shard, List<Survey.Left> left) {
         return CompletableFuture.completedFuture(List.of());
     }
 

@@ -1,6 +1,7 @@
 package dev.shardlog.loglet;
 
 import dev.shardlog.runtime.Done;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,18 @@ public interface ReleasedLog {
     Optional<String> obstacle();
 
     int shards();
+
+    /** Stands for this process. No part is given out before a recovery would find it among the {@link #runs}. */
+    long run();
+
+    /** The processes that copy this log, or lately did. */
+    List<Long> runs();
+
+    /** Whether a recovery of the metadata would know of a segment. */
+    boolean isOnRecord(SegmentId id);
+
+    /** For how long the cluster has run. No clock can set that back. */
+    Duration elapsed();
 
     /** The cluster's time. */
     long nowMicros();

@@ -21,4 +21,7 @@ public record Survey(List<Item> segments, List<String> emptied) {
             Placement placement,
             long length,
             @Nullable String doubt) {}
+
+    /** How many offsets are left of a segment that may have had more. */
+    public record Left(SegmentId id, long length) {}
 }

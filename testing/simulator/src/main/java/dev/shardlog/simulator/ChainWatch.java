@@ -77,8 +77,11 @@ public final class ChainWatch implements Consumer<ClusterState> {
                     shard,
                     segment.start());
             History.check(
-                    !segment.placement().equals(Placement.SPARE) || timeline > 0 || mayHaveAged,
-                    "only a recovery or its age takes a segment from the brokers",
+                    !segment.placement().equals(Placement.SPARE)
+                            || timeline > 0
+                            || mayHaveAged
+                            || (hasLostTwoBrokers && chain.gapAt(next) != null),
+                    "only a recovery, its age or the loss of its end takes a segment from the brokers",
                     shard,
                     segment.start());
             History.check(

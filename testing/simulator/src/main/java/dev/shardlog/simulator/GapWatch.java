@@ -25,7 +25,7 @@ final class GapWatch implements Consumer<ClusterState> {
     private final SimBucket bucket;
     private @Nullable ClusterState beforeLoss;
 
-    /** How many offsets of each segment the spare packs had then. A recovery knows only those that are listed. */
+    /** How many offsets of each segment the spare packs had then. */
     private final Map<SegmentId, Long> spared = new HashMap<>();
 
     GapWatch(History history, SimBucket bucket) {
@@ -38,7 +38,6 @@ final class GapWatch implements Consumer<ClusterState> {
         beforeLoss = last;
         spared.clear();
         bucket.keys(Keys.SPARES).stream()
-                .filter(bucket::isListed)
                 .map(key -> Keys.parsePack(key).orElseThrow())
                 .sorted(Comparator.comparingLong(Keys.Pack::offset))
                 .filter(pack -> pack.offset() <= spared.getOrDefault(pack.first(), 0L))

@@ -8,6 +8,7 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
@@ -16,13 +17,14 @@ import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.log.Gap;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.runtime.Condition;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The brokers' log is copied to the bucket, and a recovery that has lost the brokers goes on from there. */
 @Tag("slow")
@@ -233,16 +235,18 @@ final class SparePacksTest {
         Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 0, Duration.ofSeconds(5)), BROKERS);
         write(archiving(scene), 5);
         assertThat(scene.cluster.bucket().keys(Keys.SPARES)).isNotEmpty();
+        String name = scene.cluster.bucket().keys(Keys.PACK_NAMES).getFirst();
 
         scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
         scene.cluster.reboot("object-log-1");
         scene.switchTo(OBJECTS);
         scene.allowCleanup();
         scene.until("cleanup", () -> scene.cluster.bucket().keys(Keys.SPARES).isEmpty());
+        scene.until(
+                "their names go too", () -> scene.cluster.bucket().keys(name).isEmpty());
     }
 
     @Test
-    @KnownBug(id = "loss-205", failsWith = "where the recovered log ends")
     void packsThatTheBucketListsLateComeBackToo() {
         Scene scene = written(BROKERS, 0);
         scene.cluster.bucket().setListingLag(Duration.ofMinutes(2), Duration.ofMinutes(2));
@@ -260,8 +264,45 @@ final class SparePacksTest {
     }
 
     @Test
-    @KnownBug(id = "loss-205", failsWith = "an object does not start with a table")
-    void aPackThatWasDamagedOnArrivalIsMadeAgainWhileTheBrokersHaveItsWrites() {
+    void unlistedPacksOfASegmentThatTheMetadataLostComeBackAfterRestarts() {
+        Scene scene = written(OBJECTS, 0);
+        SimBucket bucket = scene.cluster.bucket();
+        SimBucket.Rule stalled = bucket.refuse(call -> call.key().startsWith(Archive.PREFIX));
+        bucket.setListingLag(Duration.ofMinutes(2), Duration.ofMinutes(2));
+        scene.switchTo(BROKERS);
+        write(scene, 5);
+        bucket.setListingLag(Duration.ZERO, Duration.ZERO);
+
+        StoppedCluster stopped = losing(scene, Role.values());
+        stalled.lift();
+        stopped.recover(ANY_LOSS);
+        stopped.start();
+        scene.clients.reconnect();
+        for (int restart = 0; restart < 8; restart++) {
+            scene.runMillis(5000);
+            scene.cluster.reboot("object-log-1");
+        }
+        scene.runMillis(100_000);
+
+        assertThat(gapStarts(scene)).containsExactly(6L);
+    }
+
+    @Test
+    void aLastPackThatIsDamagedCostsOnlyWhatItLacks() {
+        Scene scene = written(BROKERS, 0);
+        SimBucket bucket = scene.cluster.bucket();
+        write(scene, 5);
+        String last = bucket.keys(Keys.SPARES).getLast();
+        bucket.damage(last, bucket.objects().get(last).length - 1);
+
+        loseEveryDisk(scene);
+
+        assertThat(gapStarts(scene)).containsExactly(5L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPackThatWasDamagedOnArrivalIsMadeAgainWhileTheBrokersHaveItsWrites(boolean itsServiceRestarts) {
         Scene scene = written(BROKERS, 0);
         SimBucket bucket = scene.cluster.bucket();
         List<String> earlier = bucket.keys(Keys.SPARES);
@@ -272,6 +313,9 @@ final class SparePacksTest {
         bucket.keys(Keys.SPARES).stream()
                 .filter(key -> !earlier.contains(key))
                 .forEach(key -> bucket.replace(key, new byte[bucket.objects().get(key).length]));
+        if (itsServiceRestarts) {
+            scene.cluster.reboot("object-log-1");
+        }
         unconfirmed.lift();
         scene.runMillis(70_000);
 

@@ -17,6 +17,8 @@ import java.util.regex.Pattern;
  * log/packs/SHARD/STOP-START-NONCE-INCARNATION
  *                                       a pack; STOP and START are each EPOCH-NUMBER-OFFSET. Before 0.4.0 it named no incarnation
  * brokers/SHARD/STOP-START-NONCE-0      a spare pack, of one segment that was written to brokers
+ * pack-names/SHARD/EPOCH-NUMBER-RUN-COUNT
+ *                                       the key of a spare pack. A run counts from 0 for each segment
  * log/mark                              put before spare packs replace a segment, so that the bucket counts as holding new data
  * fences/INCARNATION                    never deleted
  * copied/INCARNATION                    how far its open segments were stored when the bucket was moved; never deleted
@@ -27,6 +29,7 @@ public final class Keys {
     public static final String LOG = "log/shared/";
     public static final String PACKS = "log/packs/";
     public static final String SPARES = "brokers/";
+    public static final String PACK_NAMES = "pack-names/";
 
     /** No run has this incarnation. A segment that is placed with it is read from its spare packs. */
     public static final long SPARE = 0;
@@ -44,7 +47,20 @@ public final class Keys {
     private static final Pattern PACK = Pattern.compile("(?:" + PACKS + "|" + SPARES + ")" + INT + "/"
             + String.join("-", INT, INT, LONG, INT, INT, LONG, LONG) + "(?:-" + LONG + ")?");
 
+    private static final Pattern PACK_NAME =
+            Pattern.compile(PACK_NAMES + INT + "/" + String.join("-", INT, INT, LONG, INT));
+
     private Keys() {}
+
+    /** The names of spare packs that one run has filed under one segment. */
+    public record NameRow(SegmentId segment, long run) {
+        public String key(int count) {
+            return packs(PACK_NAMES, segment.shard()) + point(segment, run) + "-" + HEX.toHexDigits(count);
+        }
+    }
+
+    /** One place in such a row. */
+    public record PackName(NameRow row, int count) {}
 
     /** A directory, with the inclusive range of sequences that it may describe. */
     public record Directory(String key, long first, long last) {}
@@ -164,6 +180,13 @@ public final class Keys {
         Matcher match = DIRECTORY.matcher(key);
         return match.matches() && number(match, 2) <= number(match, 3)
                 ? Optional.of(new Directory(key, number(match, 2), number(match, 3)))
+                : Optional.empty();
+    }
+
+    public static Optional<PackName> parsePackName(String key) {
+        Matcher match = PACK_NAME.matcher(key);
+        return match.matches()
+                ? Optional.of(new PackName(new NameRow(segment(match, 2), number(match, 4)), (int) number(match, 5)))
                 : Optional.empty();
     }
 

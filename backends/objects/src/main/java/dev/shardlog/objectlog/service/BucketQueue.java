@@ -3,6 +3,7 @@ package dev.shardlog.objectlog.service;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -11,11 +12,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One queue of requests to the bucket. It runs a bounded number at once, and tries each a few times. */
 public final class BucketQueue implements Bucket {
     private static final int ATTEMPTS = 4;
+    private static final int KEYS_PER_DELETE = 1000;
     private static final Duration PAUSE = Duration.ofMillis(20);
 
     private final Loop loop;
@@ -70,6 +74,13 @@ public final class BucketQueue implements Bucket {
     @Override
     public CompletableFuture<Done> delete(List<String> keys) {
         return submit(() -> bucket.delete(keys));
+    }
+
+    /** Deletes any number of keys. */
+    public CompletableFuture<?> deleteAll(Stream<String> keys) {
+        return Futures.all(keys.gather(Gatherers.windowFixed(KEYS_PER_DELETE))
+                .map(this::delete)
+                .toList());
     }
 
     private <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> request) {

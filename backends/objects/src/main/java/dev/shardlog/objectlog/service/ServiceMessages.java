@@ -57,7 +57,7 @@ public final class ServiceMessages {
 
     /** Asks any service for the segments of a shard that have spare packs. */
     @WireName("objects.survey-spares")
-    public record SurveySpares(int shard) implements Request<Survey> {}
+    public record SurveySpares(int shard, List<Survey.Left> left) implements Request<Survey> {}
 
     /** See {@link dev.shardlog.loglet.Backend#keepSpare}. */
     @WireName("objects.keep-spare")

@@ -7,14 +7,17 @@ import dev.shardlog.loglet.ReleasedLog;
 import dev.shardlog.loglet.ReleasedLog.Part;
 import dev.shardlog.loglet.ReleasedLog.Parts;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.loglet.Survey;
 import dev.shardlog.objectlog.cleanup.PackSweeper;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.objectlog.service.ServiceMessages.KeepSpare;
 import dev.shardlog.objectlog.service.ServiceMessages.Spared;
+import dev.shardlog.objectlog.service.ServiceMessages.SurveySpares;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,8 +38,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies the brokers' log into spare packs. The services of the {@link SpareCrew} deal the shards among themselves, and each shard has a turn
- * once in a period, at its own phase. Nothing is recorded: a service that gains a shard goes on from what the bucket lists, so a
- * crash or a second packer costs only requests. Neither brokers nor writers wait for it.
+ * once in a period, at its own phase. A pack counts once it has been read back. A service that gains a shard goes on from what the bucket
+ * lists, so a crash or a second packer costs only requests. Neither brokers nor writers wait for it.
  */
 public final class SparePacker {
     /** What a recovery without brokers may lose, besides a turn's own time. */
@@ -44,7 +47,7 @@ public final class SparePacker {
 
     private static final Logger LOG = LoggerFactory.getLogger(SparePacker.class);
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
-    private static final int TURNS_AT_ONCE = 24;
+    private static final int TURNS_AT_ONCE = 64;
 
     /** A new listing finds the packs that landed late, and those that the bucket has lost. */
     private static final int TURNS_PER_LISTING = 120;
@@ -86,7 +89,9 @@ public final class SparePacker {
     private final Loop loop;
     private final ReleasedLog log;
     private final Duration period;
+    private final PackNames names;
     private final SpareStore store;
+    private final SpareSurvey survey;
     private final PackSweeper sweeper;
     private final CleanupFailures failures;
     private final SpareMover mover;
@@ -97,12 +102,14 @@ public final class SparePacker {
     private boolean sweeps;
     private boolean isDealt;
 
-    public SparePacker(ServiceContext context, SpareStore store, ReleasedLog log, Duration period) {
+    public SparePacker(ServiceContext context, ReleasedLog log, Duration period) {
         this.context = context;
         this.loop = context.loop();
         this.log = log;
         this.period = period;
-        this.store = store;
+        this.names = new PackNames(context, log);
+        this.store = new SpareStore(context, names);
+        this.survey = new SpareSurvey(context, store, names);
         this.sweeper = new PackSweeper(context, Keys.SPARES);
         this.failures = new CleanupFailures(loop);
         this.mover = new SpareMover(context, store, log, sweeper, period);
@@ -112,6 +119,11 @@ public final class SparePacker {
     /** See {@link dev.shardlog.loglet.Backend#keepSpare}. */
     public CompletableFuture<Spared> keep(KeepSpare request) {
         return mover.keep(request);
+    }
+
+    /** See {@link dev.shardlog.loglet.Backend#spares}. */
+    public CompletableFuture<Survey> survey(SurveySpares request) {
+        return survey.of(request);
     }
 
     /** Call it a few times a second. */
@@ -213,6 +225,7 @@ public final class SparePacker {
         copy.running = false;
         if (copy.equals(shards.get(copy.shard))) {
             mover.visit(copy.shard);
+            loop.detach(names.sweep(copy.shard));
         }
         loop.execute(this::startTurns);
     }
@@ -222,12 +235,22 @@ public final class SparePacker {
     }
 
     private CompletableFuture<Done> list(ShardCopy copy) {
-        return store.lengths(copy.shard).thenApply(listed -> {
-            listed.keySet().forEach(sweeper::watch);
-            copy.lengths = listed;
-            copy.turnsUntilListing = TURNS_PER_LISTING;
-            return Done.DONE;
-        });
+        Map<SegmentId, Long> lengths = new TreeMap<>();
+        return store.list(copy.shard)
+                .thenCombine(names.list(copy.shard), (listed, done) -> listed)
+                .thenCompose(listed -> {
+                    listed.keySet().forEach(sweeper::watch);
+                    return Futures.all(listed.entrySet().stream()
+                            .filter(packs -> !names.hasLeftBrokers(packs.getKey()))
+                            .map(packs -> store.checkedLength(packs.getValue())
+                                    .thenAccept(length -> lengths.put(packs.getKey(), length)))
+                            .toList());
+                })
+                .thenApply(checked -> {
+                    copy.lengths = lengths;
+                    copy.turnsUntilListing = TURNS_PER_LISTING;
+                    return Done.DONE;
+                });
     }
 
     private CompletableFuture<Done> look(ShardCopy copy) {

@@ -111,18 +111,14 @@ final class SpareProof {
                             .orElse(part.length()));
         }
         Sized candidate = candidates.next();
-        return checked(candidate).exceptionallyCompose(error -> {
+        return store.check(candidate).thenApply(done -> candidate.pack()).exceptionallyCompose(error -> {
             var _ = Failure.of(error);
             return firstSound(candidates, offset);
         });
     }
 
     private CompletableFuture<Pack> copy(long from, long limit) {
-        return store.copy(part, from, Math.min(limit, part.length())).thenCompose(this::checked);
-    }
-
-    private CompletableFuture<Pack> checked(Sized stored) {
-        return store.check(stored).thenApply(done -> stored.pack());
+        return store.copy(part, from, Math.min(limit, part.length())).thenApply(Sized::pack);
     }
 
     private CompletableFuture<Done> awaitListing(int tries) {

@@ -3,35 +3,33 @@ package dev.shardlog.objectlog.spare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Block;
-import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.ReleasedLog.Part;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.loglet.Survey;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.format.Table;
+import dev.shardlog.objectlog.format.TableRepair;
 import dev.shardlog.objectlog.service.BucketQueue;
 import dev.shardlog.objectlog.service.ServiceContext;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.MemoryQueue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The spare packs in the bucket. Each holds consecutive blocks of one segment, so their keys alone say how far a segment is copied.
  * They hold only released blocks, of which all copies are equal. So they may overlap or land late, and need no fence.
  */
-public final class SpareStore {
-    private static final int CALLS_AT_ONCE = 32;
+final class SpareStore {
+    private static final int CALLS_AT_ONCE = 64;
     private static final int FULL_PACKS_AT_ONCE = 4;
-    private static final int KEYS_PER_DELETE = 1000;
 
     /** Small, since a broker answers on the loop that also confirms appends. */
     private static final int READ_BYTES = 1 << 20;
@@ -41,6 +39,7 @@ public final class SpareStore {
 
     private final ServiceContext context;
     private final BucketQueue store;
+    private final PackNames names;
     private final long packBytes;
 
     /** Lets a few full packs be in hand at once, or many small ones. */
@@ -49,7 +48,8 @@ public final class SpareStore {
     /** The last block of a pack may be far larger than a pack should be. */
     private final MemoryQueue memory;
 
-    public SpareStore(ServiceContext context) {
+    SpareStore(ServiceContext context, PackNames names) {
+        this.names = names;
         this.context = context;
         this.store = context.queue(CALLS_AT_ONCE);
         this.packBytes =
@@ -63,39 +63,26 @@ public final class SpareStore {
         return packBytes;
     }
 
-    /** See {@link dev.shardlog.loglet.Backend#spares}. */
-    public CompletableFuture<Survey> survey(int shard) {
-        return lengths(shard)
-                .thenApply(lengths -> new Survey(
-                        lengths.entrySet().stream()
-                                .map(each -> new Survey.Item(each.getKey(), Placement.SPARE, each.getValue(), null))
-                                .toList(),
-                        List.of()));
-    }
-
-    /** For each segment with a pack, how many offsets are there without a hole. A late listing shows fewer, never more. */
-    CompletableFuture<NavigableMap<SegmentId, Long>> lengths(int shard) {
-        return store.listAll(Keys.packs(Keys.SPARES, shard), "").thenApply(items -> {
-            NavigableMap<SegmentId, Long> lengths = new TreeMap<>();
-            items.stream()
-                    .flatMap(item -> Keys.parsePack(item.key()).stream())
-                    .sorted(Comparator.comparingLong(Keys.Pack::offset))
-                    .forEach(pack -> {
-                        long length = lengths.getOrDefault(pack.first(), 0L);
-                        lengths.put(pack.first(), pack.offset() <= length ? Math.max(length, pack.next()) : length);
-                    });
-            return lengths;
-        });
+    /** The packs of each segment. A late listing shows fewer than there are. */
+    CompletableFuture<Map<SegmentId, List<Sized>>> list(int shard) {
+        return list(Keys.packs(Keys.SPARES, shard))
+                .thenApply(packs -> packs.stream()
+                        .collect(
+                                Collectors.groupingBy(each -> each.pack().first(), TreeMap::new, Collectors.toList())));
     }
 
     CompletableFuture<List<Sized>> list(SegmentId segment) {
-        return store.listAll(Keys.sparesOf(segment), "")
+        return list(Keys.sparesOf(segment));
+    }
+
+    private CompletableFuture<List<Sized>> list(String prefix) {
+        return store.listAll(prefix, "")
                 .thenApply(items -> items.stream()
                         .flatMap(item -> Keys.parsePack(item.key()).map(pack -> new Sized(pack, item.size())).stream())
                         .toList());
     }
 
-    /** Stores one pack, which starts at {@code from}, and ends at {@code limit} unless it is full before. */
+    /** Stores one pack and reads it back. It starts at {@code from}, and ends at {@code limit} unless it is full before. */
     CompletableFuture<Sized> copy(Part part, long from, long limit) {
         return admission
                 .take(packBytes)
@@ -105,7 +92,8 @@ public final class SpareStore {
                                     admitted.keepAtMost(Block.sizeOf(blocks));
                                     return put(part.id(), blocks);
                                 }))
-                        .whenComplete((stored, error) -> admitted.release()));
+                        .whenComplete((stored, error) -> admitted.release()))
+                .thenCompose(stored -> check(stored).thenApply(done -> stored));
     }
 
     /** Whether a {@link #copy} failed for a reason that the next segment's would meet too. */
@@ -116,40 +104,55 @@ public final class SpareStore {
     /** Reads a pack back, and fails unless it has every block that its key names. */
     CompletableFuture<Done> check(Sized stored) {
         Keys.Pack pack = stored.pack();
-        return admission
-                .take(stored.bytes())
-                .thenCompose(admitted -> store.get(pack.key())
-                        .thenCompose(found -> context.copy(
-                                stored.bytes(),
-                                () -> check(pack, found.orElseThrow(() -> Failure.unknown(pack.key() + " is absent")))))
-                        .whenComplete((done, error) -> admitted.release()));
-    }
-
-    private static Done check(Keys.Pack pack, byte[] contents) {
-        Table table = Table.parse(contents, 0);
-        int at = table.bytes();
-        long offset = pack.offset();
-        for (Table.Run run : table.runs()) {
-            int end = at + run.bytes();
-            boolean sound = run.segment().equals(pack.first()) && run.offset() == offset && end <= contents.length;
-            while (sound && at < end) {
-                Block block = Block.parse(contents, at, end);
-                if (block == null
-                        || block.offset() != offset
-                        || !block.segment().equals(pack.first())) {
-                    break;
-                }
-                at += block.size();
-                offset = block.nextOffset();
-            }
-            if (at != end || offset != run.next()) {
+        return inspect(stored, found -> {
+            byte[] contents = found.orElseThrow(() -> Failure.unknown(pack.key() + " is absent"));
+            if (PackReach.soundUntil(pack, Table.parse(contents, 0), contents) != pack.next()) {
                 throw Failure.unknown(pack.key() + " is damaged");
             }
+            return Done.DONE;
+        });
+    }
+
+    /** How many offsets of their segment need no other copy than these packs. */
+    CompletableFuture<Long> checkedLength(List<Sized> packs) {
+        return PackReach.length(
+                packs,
+                0,
+                last -> check(last).thenApply(done -> last.pack().next()).exceptionally(error -> {
+                    var _ = Failure.of(error);
+                    return last.pack().offset();
+                }));
+    }
+
+    /** The offset up to which a reader gets a pack's blocks. It fails if the bucket does not answer. */
+    CompletableFuture<Long> readableUntil(Sized stored) {
+        Keys.Pack pack = stored.pack();
+        return inspect(
+                stored,
+                found -> found.flatMap(
+                                contents -> tableOf(contents).map(table -> PackReach.soundUntil(pack, table, contents)))
+                        .orElse(pack.offset()));
+    }
+
+    private static Optional<Table> tableOf(byte[] contents) {
+        try {
+            return Optional.of(Table.parse(contents, 0));
+        } catch (Failure damage) {
+            return TableRepair.of(0, contents);
         }
-        if (offset != pack.next()) {
-            throw Failure.unknown(pack.key() + " holds less than its name says");
-        }
-        return Done.DONE;
+    }
+
+    CompletableFuture<Boolean> has(Keys.Pack pack) {
+        return store.get(pack.key(), 0, 1).thenApply(Optional::isPresent);
+    }
+
+    private <T> CompletableFuture<T> inspect(Sized stored, Function<Optional<byte[]>, T> judge) {
+        return admission
+                .take(stored.bytes())
+                .thenCompose(admitted -> store.get(stored.pack().key())
+                        .thenCompose(found -> context.copy(
+                                found.map(contents -> contents.length).orElse(0), () -> judge.apply(found)))
+                        .whenComplete((done, error) -> admitted.release()));
     }
 
     /** Spare packs are no data to the bucket's guards. This put is: it renews the label, so that no earlier copy passes for the bucket. */
@@ -158,10 +161,7 @@ public final class SpareStore {
     }
 
     CompletableFuture<?> delete(List<String> keys) {
-        return Futures.all(keys.stream()
-                .gather(Gatherers.windowFixed(KEYS_PER_DELETE))
-                .map(store::delete)
-                .toList());
+        return store.deleteAll(keys.stream());
     }
 
     private static CompletableFuture<List<Block>> read(
@@ -193,17 +193,17 @@ public final class SpareStore {
                     Table.PACK_RUN_BYTES);
         }
         Table table = new Table(context.loop().random().nextLong(), runs);
-        String key = Keys.pack(table, Keys.SPARE);
+        Keys.Pack pack = Keys.parsePack(Keys.pack(table, Keys.SPARE)).orElseThrow();
         return context.copy(table.objectBytes(), () -> {
                     ByteBuffer contents =
                             ByteBuffer.wrap(table.allocateObject()).position(table.bytes());
                     blocks.forEach(block -> block.copyTo(contents));
                     return contents.array();
                 })
-                .thenCompose(contents -> store.put(key, contents))
+                .thenCompose(contents -> names.file(pack).thenCompose(filed -> store.put(pack.key(), contents)))
                 .exceptionally(error -> {
                     throw new Failure(Failure.Kind.OVERLOADED, Failure.of(error).getMessage());
                 })
-                .thenApply(done -> new Sized(Keys.parsePack(key).orElseThrow(), table.objectBytes()));
+                .thenApply(done -> new Sized(pack, table.objectBytes()));
     }
 }

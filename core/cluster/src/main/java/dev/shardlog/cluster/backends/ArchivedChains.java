@@ -14,6 +14,11 @@ final class ArchivedChains {
     private long seenVersion;
 
     Chain chainOf(int shard, ClusterState state) {
+        observe(state);
+        return archived.isEmpty() ? Chain.EMPTY : archived.get(shard).chain();
+    }
+
+    void observe(ClusterState state) {
         if (seenVersion != state.version()) {
             seenVersion = state.version();
             ArchiveState archive = ArchiveState.of(state);
@@ -23,6 +28,5 @@ final class ArchivedChains {
                 awaitedVersion = state.version();
             }
         }
-        return archived.isEmpty() ? Chain.EMPTY : archived.get(shard).chain();
     }
 }

@@ -2,9 +2,9 @@ package dev.shardlog.cluster.backends;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.CopyCommand;
+import dev.shardlog.cluster.ElapsedTime;
 import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
@@ -39,10 +39,10 @@ public final class BrokersLog implements ReleasedLog {
     private final Loop loop;
     private final Network network;
     private final Metadata metadata;
-    private final Presence presence;
     private final Function<String, Backend> backends;
     private final SpareRoom room;
-    private long joinedAt = Long.MAX_VALUE;
+    private final SpareRuns runs;
+    private final ArchivedChains archived = new ArchivedChains();
     private Map<SegmentId, Long> tails = Map.of();
     private long tailsVersion;
 
@@ -51,18 +51,31 @@ public final class BrokersLog implements ReleasedLog {
         this.loop = loop;
         this.network = network;
         this.metadata = metadata;
-        this.presence = presence;
         this.backends = backends;
         this.room = new SpareRoom(loop, metadata);
-        metadata.onChange(this::noticeJoin);
-        noticeJoin();
+        this.runs = new SpareRuns(loop, metadata, presence);
+        metadata.onChange(() -> archived.observe(metadata.state()));
     }
 
-    private void noticeJoin() {
-        Member self = metadata.state().members().get(presence.name());
-        if (self != null && self.incarnation() == presence.incarnation()) {
-            joinedAt = Math.min(joinedAt, metadata.state().version());
-        }
+    @Override
+    public long run() {
+        return runs.own();
+    }
+
+    @Override
+    public List<Long> runs() {
+        return runs.all();
+    }
+
+    @Override
+    public boolean isOnRecord(SegmentId id) {
+        return archived.chainOf(id.shard(), metadata.state()).segments().reversed().stream()
+                .anyMatch(segment -> segment.storedAs().equals(id));
+    }
+
+    @Override
+    public Duration elapsed() {
+        return Duration.ofMillis(ElapsedTime.millis(metadata.state()));
     }
 
     @Override
@@ -185,9 +198,8 @@ public final class BrokersLog implements ReleasedLog {
         return metadata.state();
     }
 
-    /** Old metadata would use segment ids again. The archive takes this node's join only if the metadata is not old. */
+    /** Old metadata would use segment ids again. The archive takes this run's record only if the metadata is not old. */
     private boolean isLatest(int shard) {
-        return ArchiveState.of(metadata.state()).covers(joinedAt)
-                && !metadata.state().shard(shard).chain().isRebuilding();
+        return runs.isOwnArchived() && !metadata.state().shard(shard).chain().isRebuilding();
     }
 }

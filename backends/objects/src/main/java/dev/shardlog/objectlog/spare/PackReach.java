@@ -1,0 +1,76 @@
+package dev.shardlog.objectlog.spare;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.objectlog.format.Keys.Pack;
+import dev.shardlog.objectlog.format.Table;
+import dev.shardlog.objectlog.spare.SpareStore.Sized;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** How far the spare packs of one segment go. */
+final class PackReach {
+    private PackReach() {}
+
+    /** The pack that goes furthest with no hole before it, going by the keys. */
+    static Optional<Sized> last(List<Sized> packs) {
+        Sized last = null;
+        for (Sized each : packs.stream()
+                .sorted(Comparator.comparingLong(one -> one.pack().offset()))
+                .toList()) {
+            long length = last == null ? 0 : last.pack().next();
+            if (each.pack().offset() <= length && length < each.pack().next()) {
+                last = each;
+            }
+        }
+        return Optional.ofNullable(last);
+    }
+
+    /**
+     * How many offsets they hold, but no fewer than {@code least}. A pack is put only once all before it have been read back, so
+     * only the last is in doubt.
+     *
+     * @param read gives the offset up to which a pack is sound
+     */
+    static CompletableFuture<Long> length(
+            List<Sized> packs, long least, Function<Sized, CompletableFuture<Long>> read) {
+        return last(packs)
+                .filter(last -> last.pack().next() > least)
+                .map(last -> read.apply(last)
+                        .thenCompose(sound -> length(
+                                packs.stream()
+                                        .filter(pack -> !pack.equals(last))
+                                        .toList(),
+                                sound > last.pack().offset() ? Math.max(least, sound) : least,
+                                read)))
+                .orElseGet(() -> completedFuture(least));
+    }
+
+    /** The offset of the first block that a pack lacks or has damaged, or else its end. */
+    static long soundUntil(Pack pack, Table table, byte[] contents) {
+        int at = table.bytes();
+        long offset = pack.offset();
+        for (Table.Run run : table.runs()) {
+            int end = at + run.bytes();
+            boolean follows = run.segment().equals(pack.first()) && run.offset() == offset;
+            while (follows && at < Math.min(end, contents.length)) {
+                Block block = Block.parse(contents, at, Math.min(end, contents.length));
+                if (block == null
+                        || block.offset() != offset
+                        || !block.segment().equals(pack.first())) {
+                    break;
+                }
+                at += block.size();
+                offset = block.nextOffset();
+            }
+            if (at != end || offset != run.next()) {
+                break;
+            }
+        }
+        return offset;
+    }
+}
