@@ -79,13 +79,13 @@ public final class NamedProducer {
      * @param sequence any number above {@link #sequence}
      */
     public CompletableFuture<List<Ack>> append(long sequence, List<Write> writes) {
+        List<Write> taken = List.copyOf(writes);
         if (!busy.compareAndSet(false, true)) {
             return failedFuture(Failure.invalid("a named producer sends one request at a time"));
         }
-        List<Write> taken = List.copyOf(writes);
         try {
             check(sequence, taken);
-        } catch (Failure refusal) {
+        } catch (RuntimeException refusal) {
             busy.set(false);
             return failedFuture(refusal);
         }

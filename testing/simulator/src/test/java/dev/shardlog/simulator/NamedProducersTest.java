@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.client.Appended;
+import dev.shardlog.client.NamedProducer;
 import dev.shardlog.client.Numbered;
+import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ProducerProgress;
 import dev.shardlog.client.Router;
 import dev.shardlog.cluster.Role;
@@ -22,6 +24,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +77,18 @@ class NamedProducersTest {
             scene.cluster.reboot(writer);
             scene.cluster.awaitGreen();
         }
+    }
+
+    @Test
+    void aCallWithANullLeavesTheProducerFreeForTheNext() {
+        ProducerEpoch holder = take();
+        NamedProducer feed = new NamedProducer(scene.app, gateway, ProducerOptions.DEFAULT, holder, progress(holder));
+
+        for (Write odd : Arrays.asList(null, Write.delete("stock", null))) {
+            assertThatThrownBy(() -> feed.append(1, Arrays.asList(odd)).join()).isInstanceOf(RuntimeException.class);
+        }
+
+        assertThat(world.await(feed.append(1, scene.writes("stock", 3)))).hasSize(3);
     }
 
     @Test
