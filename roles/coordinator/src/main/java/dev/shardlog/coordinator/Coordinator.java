@@ -90,7 +90,10 @@ public final class Coordinator {
         metadata.onChange(() -> trimmer.observe(metadata.state(), loop.nowNs()));
         loop.every(TRIM_EVERY, new Duty(state -> trimmer.count(state, loop.nowNs()))::run);
         loop.every(
-                KEEP_BASES_EVERY, new Duty(state -> trimmer.keepBases(state, loop.nowNs(), metadata.nowMicros()))::run);
+                KEEP_BASES_EVERY,
+                new Duty(state -> metadata.knowsTime()
+                        ? trimmer.keepBases(state, loop.nowNs(), metadata.nowMicros())
+                        : Optional.empty())::run);
         loop.every(TRIM_EVERY, new Duty(state -> trimmer.trim(state, loop.nowNs()))::run);
     }
 

@@ -71,6 +71,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The real state machine with no consensus, and logs in memory. Everything here runs on the gateway's loop. */
 final class FakeCluster implements Metadata, ClusterCalls, Network {
+    volatile boolean knowsTime = true;
+
     static final int SHARDS = 4;
 
     final Map<Integer, List<LogRecord>> logs = new TreeMap<>();
@@ -242,7 +244,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
 
     @Override
     public boolean knowsTime() {
-        return true;
+        return knowsTime;
     }
 
     @Override

@@ -45,7 +45,7 @@ final class Served implements AutoCloseable {
     private final EventLoop loop = new EventLoop("gateway", fatal::add);
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private final FakeCluster cluster = new FakeCluster(loop);
+    final FakeCluster cluster = new FakeCluster(loop);
     final URI url;
     final HttpApi api;
 

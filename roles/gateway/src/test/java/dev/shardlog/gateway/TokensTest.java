@@ -243,6 +243,17 @@ POST /_bulk | {"delete": {"_index": "NAME", "_id": "1"}};
     }
 
     @Test
+    void aNodeThatHasOnlyItsOwnClockTakesNoTokenThatMayHaveExpired() {
+        String day = await(served.api.createToken("day", new TokenList.Grant(List.of(Right.READ), null, "1d")))
+                .token();
+
+        served.cluster.knowsTime = false;
+        assertThat(status(day, "GET /", "")).isEqualTo(503);
+        served.cluster.knowsTime = true;
+        assertThat(status(day, "GET /", "")).isEqualTo(200);
+    }
+
+    @Test
     void aTokenOfAnEarlierReleaseHasNoLimits() {
         record Earlier(String name, List<Right> rights, String createdBy) {}
 

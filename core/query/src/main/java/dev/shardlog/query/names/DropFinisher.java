@@ -66,7 +66,8 @@ final class DropFinisher {
         CompletableFuture<Done> attempt = running.get(scope);
         if (attempt == null) {
             attempt = release(clearing.version())
-                    .thenCompose(dropped -> access.metadata
+                    .thenCompose(dropped -> access.awaitTime())
+                    .thenCompose(known -> access.metadata
                             .commit(finish(name, scope, clearing.version()))
                             .exceptionally(Access::retryConflict))
                     .thenApply(finished -> Done.DONE);

@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.PrimaryTerms;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -45,7 +46,7 @@ public final class Access {
         this.tails = tails;
     }
 
-    /** The latest state that this node has, if it shows a cluster with indexers. */
+    /** The latest state that this node has, if it shows a cluster with indexers. The node knows the cluster's time by then. */
     public CompletableFuture<ClusterState> begin() {
         ClusterState state = metadata.state();
         if (!state.isCreated()) {
@@ -54,7 +55,14 @@ public final class Access {
         return state.layout().isEmpty()
                 ? failedFuture(Failure.invalid("this cluster was created with no indexers, so it is a plain log with no"
                         + " documents or search; read it with GET /_log/shards/N/records"))
-                : completedFuture(state);
+                : metadata.knowsTime() ? completedFuture(state) : awaitTime().thenApply(known -> metadata.state());
+    }
+
+    /** Until then this node has only its own clock, which may be wrong. */
+    public CompletableFuture<Done> awaitTime() {
+        return persist(() -> metadata.knowsTime()
+                ? Done.now()
+                : failedFuture(Failure.retryable("this node does not know the cluster's time yet")));
     }
 
     /** The state to search by. With any other, a search could miss a refresh or a change of names. */

@@ -70,10 +70,11 @@ public final class TokenBook implements Tokens {
             Entry entry = stored == null ? null : Entry.of(stored);
             if (entry != null && entry.hasSecret(parts.group(3))) {
                 Principal known = entry.principal();
+                if (known.expiresAt() != null && !metadata.knowsTime()) {
+                    throw Failure.retryable("this node does not know the cluster's time yet");
+                }
                 if (known.expiresAt() != null && metadata.nowMicros() >= known.expiresAt()) {
-                    throw metadata.knowsTime()
-                            ? new Failure(Failure.Kind.DENIED, "the token '" + known.name() + "' has expired")
-                            : Failure.retryable("this node does not know the cluster's time yet");
+                    throw new Failure(Failure.Kind.DENIED, "the token '" + known.name() + "' has expired");
                 }
                 return known;
             }
