@@ -56,15 +56,36 @@ But the node knows that it stalled. An order that meets a stall of 0.1 s, before
 Busy and cold nodes stall that long often, so two things are spared: orders that only add keep the 2 s, and an order follows those about the same thing that its own node committed before reading it.
 A deletion that is meant can now get 503, if it follows a creation through another node within half a second of a stall.
 
+## The link to the metadata
+
+A commit that the link delayed by under 2 s was overtaken, dated anew, and then undid what had overtaken it. Simply never dating anew would refuse three kinds of sound order, so each got its own mend.
+
+| Sound order | Why it would be refused | Mend |
+|---|---|---|
+| The next one, through another node | That node has not yet heard of the last | An answer waits until every running gateway dates requests after it (`RequestDates`) |
+| One about another name | Names shared 256 subjects | Each name has its own. The members' table drops the oldest, and refuses what is older than those |
+| A swap with a pattern, or one alias on many indexes | They share subjects on purpose | Only *firm* subjects keep the first date |
+
+Every order also has a subject for its own copies, which always keeps the first date. So a copy that has been answered elsewhere stops it after any delay, however short, and also stops a late creation or registration.
+Different orders about one thing may still pass each other within 0.1 s of arriving, while both callers wait and no copy has been answered. Those are concurrent, and `ordersThatAreGivenTogetherAllLandOnce` wants both to land.
+
+**The 503s in the comparisons with OpenSearch** had been put down to the price of the narrowing. They were a bug: a node remembered the orders that it had committed, but not those that it had refused. The wait above replaces that memory, and `Twins` resends nothing.
+
+**What failed.** With the subject for copies, eight programs that put one template or alias, or registered one consumer, together got 503. `isUnchangedBy` had taken an empty table, and a value that is stored again, for changes.
+Comparing the orders' times of arrival was not built, since a clock would then carry safety.
+
+**Test.** `SlowLinkOrdersTest`, of whose 17 cases 15 fail without the fix.
+
+**Cost,** not measured. An order, other than a consumer's commit, asks every writer and indexer at least once. It waits up to 0.5 s after any of them has stalled, and 1 s for one that is silent and not yet judged down.
+Different orders about one thing, given together, can get 503 if they take over 0.1 s. An order that states a version is refused after some thousands of orders about other things.
+
 ## What is left
 
 Take a request with no version that the network holds, while its connection stays open as far as the node can see. The node then receives the same bytes, at the same moment, as from
 a client that has just sent a second `DELETE /products` on purpose. It must carry out that one, so it carries out both. No rule at the node can separate them: stock clients
 send no date and no id, and TCP's timestamps end at a proxy and have no common origin. Watching for the connection's end was the attempt, and it covers a caller
 whose close arrives before the commit. It misses a proxy that keeps the connection, and a close that is delayed more than the request.
-A commit that the link to the metadata delays by under 2 s is also issued anew, as it must be when orders merely share a subject. The way out is the header.
+The way out is the header.
 This part stays open, with a test in `LateRequestsTest` that is expected to fail. It also covers a `declare-lost` for members with no leader, which no version can order.
 
 A document write without a key that the network delivers late, to a node that has not stalled, is a new write, as its retry is. So is one whose node is paused between that last question and the socket. An idempotency key or `if_seq_no` prevents that.
-
-**What the narrowing costs.** At a load of 100, one of `AliasDifferentialTest`'s 1,800 requests, which are sent one after another, got that 503. The comparisons with OpenSearch now send such an order once more, and fail if over 1% need it.

@@ -6,7 +6,6 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Wire;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -86,9 +85,17 @@ public record ClusterState(
         return draft.finish();
     }
 
-    /** Whether a command would only make a version. It throws the command's refusal. */
+    /** Whether a command would only make a version, or store values again as they are. It throws the command's refusal. */
     public boolean isUnchangedBy(Command command) {
-        return Arrays.equals(Wire.encode(Rows.between(this, apply(command))), Wire.encode(Rows.between(this, this)));
+        return Rows.between(this, apply(command)).isEmpty()
+                || ((command instanceof Command.Noted noted ? noted.command() : command) instanceof Command.Put put
+                        && put.removals().isEmpty()
+                        && put.writes().entrySet().stream().allMatch(write -> holds(write.getKey(), write.getValue())));
+    }
+
+    private boolean holds(String key, byte[] bytes) {
+        Stored stored = values.get(key);
+        return stored != null && Arrays.equals(stored.bytes(), bytes);
     }
 
     /** False on a node that has not heard from the metadata store yet, whose view has no shards. */

@@ -94,9 +94,16 @@ public sealed interface Command
         }
     }
 
-    /** A request's command. The leader refuses it if an order that it yields to has landed after the version {@code asOf}. */
+    /**
+     * A request's command. The leader refuses it if an order that it yields to has landed after the version {@code asOf}, or one about
+     * a {@linkplain Subjects#firm firm} subject after {@code sentAt}.
+     */
     @WireName("Ordered")
-    record Ordered(long asOf, Subjects subjects, Command command) implements Command {
+    record Ordered(long sentAt, long asOf, Subjects subjects, Command command) implements Command {
+        public Ordered(long asOf, Subjects subjects, Command command) {
+            this(asOf, asOf, subjects, command);
+        }
+
         @Override
         public void applyTo(Draft draft) {
             command.applyTo(draft);

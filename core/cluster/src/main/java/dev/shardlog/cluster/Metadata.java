@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** A node's handle on the metadata store. It lives on the node's loop. */
 public interface Metadata {
@@ -77,6 +78,14 @@ public interface Metadata {
     /** The latest {@linkplain ArchiveState#debt debt} that this node's disk would tell a recovery of. One that keeps no notes waits for none. */
     default long debtOnDisk() {
         return Long.MAX_VALUE;
+    }
+
+    /** Names the version that this node's gateway gives the requests that it reads. Any thread may ask for it. */
+    default void datesRequestsBy(LongSupplier version) {}
+
+    /** Completes once the running gateways date no further request before this version, or have had their time. It never fails. */
+    default CompletableFuture<Done> spread(long version) {
+        return Done.now();
     }
 
     /** Whether a leader has answered lately. A hint only. */

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +73,13 @@ public record Rows(
                         ? null
                         : Table.between(asMap(before.fences()), asMap(after.fences())),
                 ShardRows.between(before.shards(), after.shards()));
+    }
+
+    boolean isEmpty() {
+        return Stream.of(settings, order, layout, plans, history, shards).allMatch(Objects::isNull)
+                && Stream.of(backends, members, consumers, values, fences)
+                        .allMatch(table -> table == null
+                                || (table.written().isEmpty() && table.removed().isEmpty()));
     }
 
     public CheckedState applyTo(CheckedState checked, long version, int format) {

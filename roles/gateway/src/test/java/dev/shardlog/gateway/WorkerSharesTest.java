@@ -174,7 +174,7 @@ class WorkerSharesTest {
                         new HttpServer.Call(
                                 words[0], words[1], new DefaultHttpHeaders().add("Content-Encoding", "gzip"), gzipped),
                         new Principal(token, List.of(Principal.Right.values())),
-                        new Arrival(node.nowNs(), node.nowNs(), 0, false, () -> false, () -> false, () -> true),
+                        new Arrival(node.nowNs(), node.nowNs(), 0, false, () -> 0, () -> false, () -> true),
                         offload)
                 .answer()
                 .get();

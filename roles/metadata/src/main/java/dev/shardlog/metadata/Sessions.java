@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +19,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param horizon above the version at which any forgotten session last acted. A command that was issued before this may
  *     have been applied already, so it is never applied now
- * @param orderedAt for each of the {@link Subjects}, the version that the latest order about it made
+ * @param orderedAt for each of the {@link Subjects}, the version that the latest order about it made. Those that are forgotten
+ *     count as orders about everything
  */
 record Sessions(NavigableMap<Long, Session> open, long horizon, Map<String, Long> orderedAt) {
     static final Sessions NONE = new Sessions(Collections.emptyNavigableMap(), 0, Map.of());
 
     /** The subject that every order yields to. */
     private static final String EVERYTHING = "*";
+
+    static final int MOST_SUBJECTS = 16_384;
 
     /** What became of a command. It was applied unless it has a refusal. */
     record Verdict(@Nullable Refusal refusal) {}
@@ -70,8 +72,14 @@ record Sessions(NavigableMap<Long, Session> open, long horizon, Map<String, Long
 
     /** Whether an order that it yields to has landed since it was given. */
     boolean isOvertaken(Command.Ordered order) {
-        return Stream.concat(Stream.of(EVERYTHING), order.subjects().yieldsTo().stream())
-                .anyMatch(subject -> orderedAt.getOrDefault(subject, 0L) > order.asOf());
+        Subjects subjects = order.subjects();
+        return isAnyAfter(List.of(EVERYTHING), subjects.firm().isEmpty() ? order.asOf() : order.sentAt())
+                || isAnyAfter(subjects.firm(), order.sentAt())
+                || isAnyAfter(subjects.yieldsTo(), order.asOf());
+    }
+
+    private boolean isAnyAfter(List<String> subjects, long version) {
+        return subjects.stream().anyMatch(subject -> orderedAt.getOrDefault(subject, 0L) > version);
     }
 
     /** The longest idle sessions, if the table has passed its capacity in sessions plus verdicts. */
@@ -113,6 +121,14 @@ record Sessions(NavigableMap<Long, Session> open, long horizon, Map<String, Long
         }
         Map<String, Long> next = new TreeMap<>(orderedAt);
         receipt.ordered().forEach(subject -> next.put(subject, version + 1));
+        if (next.size() > MOST_SUBJECTS) {
+            long forgotten = next.values().stream()
+                    .sorted(Comparator.reverseOrder())
+                    .toList()
+                    .get(MOST_SUBJECTS * 3 / 4);
+            next.values().removeIf(at -> at <= forgotten);
+            next.merge(EVERYTHING, forgotten, Math::max);
+        }
         return next;
     }
 

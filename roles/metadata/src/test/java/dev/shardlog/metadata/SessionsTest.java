@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,19 @@ final class SessionsTest {
 
     private ClusterState state() {
         return rig.world.await(other.sync());
+    }
+
+    @Test
+    void anOrderYieldsToOneWhoseSubjectIsForgotten() {
+        Command late = order("index", create("late"));
+        commit(client, order("index", Command.Put.NOTHING));
+        List<String> many = IntStream.range(0, Sessions.MOST_SUBJECTS)
+                .mapToObj(n -> "other" + n)
+                .toList();
+        commit(client, new Command.Ordered(Long.MAX_VALUE, new Subjects(many, List.of()), Command.Put.NOTHING));
+
+        assertThatThrownBy(() -> commit(client, late)).hasMessageContaining("another order came first");
+        assertThat(commit(client, order("index", create("new"))).values()).containsKey("new");
     }
 
     @Test

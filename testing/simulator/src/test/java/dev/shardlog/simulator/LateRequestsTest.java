@@ -300,8 +300,9 @@ final class LateRequestsTest {
         world.runFor(Duration.ofMillis(50));
         doing("PUT /_tokens/feed {'rights':['read']}").run();
         link.lift();
-        assertThat(world.await(revoked).status()).isEqualTo(200);
-        assertThat(ask("GET /_tokens").json().get("tokens")).isEmpty();
+        // It may neither deny a token that exists, nor revoke one that was made after it was sent.
+        assertThat(world.await(revoked).status()).isEqualTo(503);
+        assertThat(ask("GET /_tokens").json().get("tokens")).hasSize(1);
     }
 
     @Test

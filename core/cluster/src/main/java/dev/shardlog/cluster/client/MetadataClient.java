@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,7 @@ public final class MetadataClient implements Metadata {
     private final PeerVersions peers;
     private final ConfirmedReads reads;
     private final StateFeed feed;
+    private final RequestDates dates;
     private final @Nullable MetadataClient sibling;
 
     private long debtOnDisk = Long.MAX_VALUE;
@@ -109,6 +111,7 @@ public final class MetadataClient implements Metadata {
         this.seenServer = sibling == null ? new SeenServer(loop, network, copy) : sibling.seenServer;
         this.peers = new PeerVersions(loop, network, copy, release);
         this.reads = new ConfirmedReads(loop, copy, peers);
+        this.dates = new RequestDates(loop, network, sibling == null ? null : sibling.dates);
         this.feed = new StateFeed(
                 loop, network, configured, seeker, release, copy, witness, sibling == null ? null : sibling.feed);
     }
@@ -222,6 +225,16 @@ public final class MetadataClient implements Metadata {
     }
 
     @Override
+    public void datesRequestsBy(LongSupplier version) {
+        dates.takeFrom(version);
+    }
+
+    @Override
+    public CompletableFuture<Done> spread(long version) {
+        return dates.spread(state(), version);
+    }
+
+    @Override
     public long debtOnDisk() {
         return debtOnDisk;
     }
@@ -294,9 +307,10 @@ public final class MetadataClient implements Metadata {
                         .toList());
     }
 
-    /** Takes the place of this node in the {@link FeedTree}. */
+    /** Takes the place of this node in the {@link FeedTree}, and tells other nodes how far it has come. */
     void relayAs(String node) {
         feed.relayAs(node);
+        dates.serve(feed::isCutOff);
     }
 
     List<Address> members() {

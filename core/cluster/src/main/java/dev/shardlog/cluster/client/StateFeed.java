@@ -61,6 +61,7 @@ final class StateFeed {
     private Map<String, Member> listed = Map.of();
     private volatile boolean reachable;
     private long answeredNs;
+    private long answeredAwakeNs;
     private List<Address> members;
     private @Nullable CompletableFuture<ClusterState> fetching;
 
@@ -97,6 +98,11 @@ final class StateFeed {
 
     boolean reachable() {
         return reachable || (sibling != null && sibling.reachable);
+    }
+
+    /** Whether several heartbeats in a row have had no answer from any member. */
+    boolean isCutOff() {
+        return loop.hasBeenAwake(answeredAwakeNs, timings.linkSilence());
     }
 
     void relayAs(String node) {
@@ -216,6 +222,7 @@ final class StateFeed {
         seeker.noteLeader(delta.leader());
         reachable = true;
         answeredNs = loop.nowNs();
+        answeredAwakeNs = loop.awakeNs();
     }
 
     /** Completes once {@link #state} has reached the delta's version. */

@@ -104,6 +104,12 @@ public final class MetadataProtocol {
     @WireName("metadata.ask-seen")
     public record AskSeen(String name, long awaited) implements Request<Seen> {}
 
+    /** To a writer or an indexer. The answer is the version that its gateway would give a request now. */
+    @WireName("metadata.ask-dating")
+    public record AskDating() implements Request<Dating> {}
+
+    public record Dating(long version) {}
+
     /** To any member, or serving node, that has reached version {@code atLeast}. */
     @WireName("metadata.fetch-state")
     public record FetchState(long atLeast) implements Request<Piece> {}

@@ -10,6 +10,7 @@ import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -27,8 +28,21 @@ public final class OrderSubjects {
     private static final String ANY_MAPPED = "any-mapped";
     private static final String REGISTRATION = "registration";
 
-    /** Enough that few of the aliases which are made at once share one. */
-    private static final int NAME_SUBJECTS = 8192;
+    private static final String ALIAS_OF_INDEX = "alias-of-index";
+
+    /** A change of one alias on indexes that its subjects do not list. */
+    private static final String WHOLE_ALIAS = "whole-alias";
+
+    /** A change that names neither its indexes nor its aliases. */
+    private static final String SWEEP = "sweep";
+
+    /** Orders about different things share these. */
+    private static final Set<String> SHARED = Set.of(ALIASES, ANY_ALIAS, ANY_INDEX, INDEX_PATTERN, ANY_MAPPED);
+
+    private static final int MOST_PAIRS = 1024;
+
+    /** Commits share these, or they would soon push every other subject out of the members' table. */
+    private static final int COMMIT_SUBJECTS = 256;
 
     private OrderSubjects() {}
 
@@ -49,7 +63,7 @@ public final class OrderSubjects {
     }
 
     public static Subjects producer(ApiCall call) {
-        return Subjects.of(Subjects.named("producer", call.variable("name"), NAME_SUBJECTS));
+        return Subjects.of(Subjects.named("producer", call.variable("name")));
     }
 
     public static Subjects backend(ApiCall call) {
@@ -68,8 +82,9 @@ public final class OrderSubjects {
 
     /** It belongs to one registration. Of other commits it overtakes only its own copies, so workers can share a consumer. */
     public static Subjects commit(ApiCall call) {
-        return yielding(
-                Subjects.named("commit", call.variable("name") + new String(call.body(), UTF_8)), registrationOf(call));
+        int hash = (call.variable("name") + new String(call.body(), UTF_8)).hashCode();
+        return yielding("commit" + Math.floorMod(hash, COMMIT_SUBJECTS), registrationOf(call))
+                .withFirm(List.of());
     }
 
     /** A creation that names aliases changes those too. */
@@ -78,18 +93,20 @@ public final class OrderSubjects {
         List<String> overtakes = concat(concat(own, changed(inPath(call))), List.of(ANY_INDEX));
         List<String> yieldsTo = concat(
                 concat(own, named(ALIASED, inPath(call))), concat(named(MAPPED, inPath(call)), List.of(INDEX_PATTERN)));
-        List<String> aliases = changed(List.copyOf(bodyOf(call).path("aliases").propertyNames()));
+        List<String> names = List.copyOf(bodyOf(call).path("aliases").propertyNames());
+        List<String> aliases = changed(names);
         return aliases.isEmpty()
-                ? new Subjects(overtakes, yieldsTo)
-                : new Subjects(
+                ? aboutNames(overtakes, yieldsTo, List.of())
+                : aboutNames(
                         concat(concat(overtakes, aliases), List.of(ALIASES)),
-                        concat(concat(yieldsTo, aliases), List.of(ANY_ALIAS)));
+                        concat(concat(yieldsTo, named(WHOLE_ALIAS, names)), List.of(ANY_ALIAS)),
+                        aliases);
     }
 
     /** Even one that finds no index overtakes a mapping, which could else land on the index that a later write makes. */
     public static Subjects deletion(ApiCall call) {
         Subjects subjects = indexes(call);
-        return new Subjects(subjects.overtakes(), concat(subjects.yieldsTo(), changed(inPath(call))));
+        return aboutNames(subjects.overtakes(), concat(subjects.yieldsTo(), changed(inPath(call))), List.of());
     }
 
     /**
@@ -103,19 +120,26 @@ public final class OrderSubjects {
         List<String> aliases = alias == null ? namesIn(body, "alias", "aliases") : List.of(alias.split(",", -1));
         boolean deletes = body.findValue("remove_index") != null;
         boolean anyAlias = hasPattern(aliases) || deletes;
+        List<String> whole = named(WHOLE_ALIAS, exact(aliases));
         if (!anyAlias && !hasPattern(indexes)) {
-            return new Subjects(
-                    concat(concat(changed(aliases), named(ALIASED, indexes)), List.of(ALIASES)),
-                    concat(concat(changed(aliases), named(INDEX, indexes)), List.of(ANY_ALIAS)));
+            List<String> own = (long) indexes.size() * aliases.size() > MOST_PAIRS
+                    ? concat(whole, changed(aliases))
+                    : pairs(indexes, aliases);
+            return aboutNames(
+                    concat(concat(changed(aliases), named(ALIASED, indexes)), concat(own, List.of(ALIASES))),
+                    concat(concat(whole, named(INDEX, indexes)), concat(own, List.of(ANY_ALIAS))),
+                    changed(aliases));
         }
         List<String> own = concat(
-                concat(changed(aliases), named(INDEX, indexes)),
+                concat(concat(changed(exact(aliases)), whole), named(INDEX, exact(indexes))),
                 anyAlias ? List.of(ALIASES, ANY_ALIAS) : List.of(ALIASES));
-        return hasPattern(indexes)
-                ? new Subjects(
-                        concat(own, List.of(INDEX_PATTERN)),
-                        concat(own, deletes ? List.of(ANY_INDEX, ANY_MAPPED) : List.of(ANY_INDEX)))
-                : new Subjects(own, deletes ? concat(own, named(MAPPED, indexes)) : own);
+        if (!hasPattern(indexes)) {
+            List<String> yieldsTo = concat(own, named(ALIASED, indexes));
+            return aboutNames(own, deletes ? concat(yieldsTo, named(MAPPED, indexes)) : yieldsTo, List.of());
+        }
+        List<String> overtakes = concat(own, List.of(INDEX_PATTERN));
+        List<String> yieldsTo = concat(own, deletes ? List.of(ANY_INDEX, ANY_MAPPED) : List.of(ANY_INDEX));
+        return anyAlias ? new Subjects(overtakes, yieldsTo).and(SWEEP) : aboutNames(overtakes, yieldsTo, List.of());
     }
 
     /** Its name may be an alias, whose indexes only a state can tell. */
@@ -125,9 +149,10 @@ public final class OrderSubjects {
                 .map(Names.Target::index)
                 .toList();
         List<String> own = named("mapping", inPath(call));
-        return new Subjects(
+        return aboutNames(
                 concat(concat(own, named(MAPPED, concat(inPath(call), targets))), List.of(ANY_MAPPED)),
-                concat(concat(own, changed(inPath(call))), List.of(ANY_ALIAS)));
+                concat(concat(own, changed(inPath(call))), List.of(ANY_ALIAS)),
+                List.of());
     }
 
     /** Two names can stand for one index, so it yields to later settings of the indexes themselves. */
@@ -135,15 +160,31 @@ public final class OrderSubjects {
         Subjects mapping = mapping(call, state);
         List<String> indexes = List.copyOf(Names.indexes(state, call.indexes()));
         List<String> own = named("index-settings", indexes);
-        return new Subjects(
+        return aboutNames(
                 concat(mapping.overtakes(), own),
-                concat(
-                        concat(mapping.yieldsTo(), own),
-                        hasPattern(inPath(call)) ? List.of(ANY_INDEX) : changed(indexes)));
+                concat(concat(mapping.yieldsTo(), own), changed(indexes)),
+                hasPattern(inPath(call)) ? List.of(ANY_INDEX) : List.of());
     }
 
     public static Subjects template(ApiCall call) {
         return Subjects.of(Subjects.named("template", call.variable("name")));
+    }
+
+    /** @param alsoShared further subjects that it yields to, and that are not firm */
+    private static Subjects aboutNames(List<String> overtakes, List<String> yieldsTo, List<String> alsoShared) {
+        List<String> own = concat(yieldsTo, List.of(SWEEP));
+        return new Subjects(
+                overtakes,
+                concat(own, alsoShared),
+                own.stream().filter(subject -> !SHARED.contains(subject)).toList());
+    }
+
+    private static List<String> pairs(List<String> indexes, List<String> aliases) {
+        return named(
+                ALIAS_OF_INDEX,
+                indexes.stream()
+                        .flatMap(index -> aliases.stream().map(alias -> index + "," + alias))
+                        .toList());
     }
 
     private static List<String> inPath(ApiCall call) {
@@ -168,7 +209,13 @@ public final class OrderSubjects {
     }
 
     private static boolean hasPattern(List<String> names) {
-        return names.stream().anyMatch(name -> name.contains("*") || name.equals("_all"));
+        return exact(names).size() < names.size();
+    }
+
+    private static List<String> exact(List<String> names) {
+        return names.stream()
+                .filter(name -> !name.contains("*") && !name.equals("_all"))
+                .toList();
     }
 
     private static List<String> named(String kind, List<String> names) {
@@ -176,10 +223,7 @@ public final class OrderSubjects {
     }
 
     private static List<String> changed(List<String> names) {
-        return names.stream()
-                .map(name -> Subjects.named(NAME_CHANGED, name, NAME_SUBJECTS))
-                .distinct()
-                .toList();
+        return named(NAME_CHANGED, names);
     }
 
     private static String backendOf(ApiCall call) {

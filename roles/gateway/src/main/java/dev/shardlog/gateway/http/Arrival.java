@@ -1,5 +1,7 @@
 package dev.shardlog.gateway.http;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.runtime.Done;
@@ -8,6 +10,7 @@ import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * What a node knows of when a request was sent, and of whether its caller still waits.
@@ -15,7 +18,7 @@ import java.util.function.BooleanSupplier;
  * @param estimateNs when it reached the node, for its deadline
  * @param earliestNs the start of the stall that it may have lain through; otherwise when it was read
  * @param version of the metadata that the node had then
- * @param metStall whether the node stalled just before it was read, or has since
+ * @param nextVersion the version that a request would get if it were read now
  * @param maySend whether its writes may go to a shard now: not while a stall may have outlasted its caller
  */
 public record Arrival(
@@ -23,7 +26,7 @@ public record Arrival(
         long earliestNs,
         long version,
         boolean followsStall,
-        BooleanSupplier metStall,
+        LongSupplier nextVersion,
         BooleanSupplier hungUp,
         BooleanSupplier maySend) {
     /** Far below any stock client's timeout. */
@@ -34,6 +37,21 @@ public record Arrival(
     /** Whether it is too soon for a caller that keeps its connection open to have had an answer elsewhere. */
     boolean isPrompt(Loop loop) {
         return !loop.hasElapsed(earliestNs, PROMPT);
+    }
+
+    /** Whether nothing has held it up so far, neither a stall nor a slow link. */
+    boolean isUndelayed(Loop loop) {
+        return !loop.hasElapsed(earliestNs, Arrivals.LEAST_STALL);
+    }
+
+    /** Completes once this node dates no further request before a version that it has. That takes until its stalls are forgotten. */
+    CompletableFuture<Done> awaitDating(Loop loop, long from) {
+        return loop.retry(
+                Arrivals.TICK,
+                () -> true,
+                () -> nextVersion.getAsLong() >= from
+                        ? Done.now()
+                        : failedFuture(Failure.retryable("this node has just stalled")));
     }
 
     /** A caller that has given up may have had its answer from another node, and gone on to other requests. */

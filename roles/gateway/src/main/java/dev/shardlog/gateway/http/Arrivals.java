@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  * socket all that time, and its caller has been counting.
  */
 public final class Arrivals {
-    private static final Duration TICK = Duration.ofMillis(25);
+    static final Duration TICK = Duration.ofMillis(25);
 
     /** A stall leaves connections queued, and accepting and reading those takes many turns of the loop. */
     private static final Duration MEMORY = Duration.ofMillis(500);
@@ -21,7 +21,7 @@ public final class Arrivals {
     private static final Duration LONGEST = Duration.ofMillis(1500);
 
     /** A shorter gap between two looks at the clock is no stall. */
-    private static final Duration LEAST_STALL = Duration.ofMillis(100);
+    static final Duration LEAST_STALL = Duration.ofMillis(100);
 
     /** After one this long, writes wait until the loop has read its sockets. A busy loop has shorter ones all the time. */
     private static final Duration LONG_STALL = Duration.ofMillis(500);
@@ -42,7 +42,6 @@ public final class Arrivals {
     /** They are forgotten only as the loop runs, so that one stall does not hide the one before. */
     private final Deque<Stall> stalls = new ArrayDeque<>();
 
-    private long allStalls;
     private long longStalls;
 
     /** How many of those the loop has read its sockets after. */
@@ -51,11 +50,16 @@ public final class Arrivals {
     private long lookedNs;
     private long version;
 
+    /** No request that is read from now on gets an older version. */
+    private volatile long dating;
+
     public Arrivals(Loop loop, Metadata metadata) {
         this.loop = loop;
         this.metadata = metadata;
         this.lookedNs = loop.nowNs();
         this.before = read();
+        metadata.datesRequestsBy(() -> dating);
+        metadata.onChange(this::look);
         loop.every(TICK, () -> {
             look();
             remembered.addLast(read());
@@ -73,7 +77,6 @@ public final class Arrivals {
         long nowNs = loop.nowNs();
         if (nowNs - lookedNs >= LEAST_STALL.toNanos()) {
             stalls.addLast(new Stall(nowNs - lookedNs, version, loop.awakeNs()));
-            allStalls++;
         }
         if (nowNs - lookedNs >= LONG_STALL.toNanos()) {
             longStalls++;
@@ -84,6 +87,7 @@ public final class Arrivals {
         }
         lookedNs = nowNs;
         version = metadata.state().version();
+        dating = stalls.isEmpty() ? version : stalls.getFirst().version();
     }
 
     /** For a request that is being read. */
@@ -91,15 +95,14 @@ public final class Arrivals {
         look();
         long longestNs = stalls.stream().mapToLong(Stall::lengthNs).max().orElse(0);
         long stallsBefore = longStalls;
-        long forgottenStalls = allStalls - stalls.size();
         return new Arrival(
                 estimateNs(),
                 lookedNs - longestNs,
-                stalls.isEmpty() ? version : stalls.getFirst().version(),
+                dating,
                 !stalls.isEmpty(),
                 () -> {
                     look();
-                    return allStalls > forgottenStalls;
+                    return dating;
                 },
                 hungUp,
                 () -> {

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,20 +11,24 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Subjects;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.host.Tokens;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
  * A request that changes the metadata. It acts as of when it was sent, so a copy that comes late undoes nothing.
  *
- * <p>A caller may state the version that it read before it sent its first copy. Any other request acts as of the latest version
- * that this node has while it is {@linkplain Arrival#isPrompt prompt}, and only while its connection is open. Once it has met a
- * stall, however short, it keeps the version from before that, unless it only adds.
+ * <p>A caller may state the version that it read before it sent its first copy. Any other request is dated by its {@link Arrival},
+ * and acts only while its connection is open. An order is answered once the running gateways date requests after it, so the caller's
+ * next order follows it through any of them.
+ *
+ * <p>While a request with no version is {@linkplain Arrival#isPrompt prompt}, it may still follow some orders that land after its date:
+ * those that it merely shares a subject with, and those about the same thing if it only adds or was given together with them. It never
+ * follows a copy of itself, whose caller may have gone on.
  */
 public final class Order {
     /** What a late copy could do. */
@@ -39,9 +44,6 @@ public final class Order {
         private final Metadata metadata;
         private final Tokens tokens;
 
-        /** By subject, the version after the last order that this node committed. */
-        private final Map<String, Long> committed = new HashMap<>();
-
         public Intake(Loop loop, Metadata metadata, Tokens tokens) {
             this.loop = loop;
             this.metadata = metadata;
@@ -53,15 +55,6 @@ public final class Order {
                 Effect effect, Function<ApiCall, Subjects> subjects, RouteTable.Endpoint endpoint) {
             return call -> new Order(this, effect, subjects.apply(call), call).carryOut(endpoint);
         }
-
-        /** A request that is read after this node has committed an order about the same thing follows that one, despite a short stall. */
-        private long versionOf(Arrival arrival, Subjects subjects) {
-            return arrival.isPrompt(loop)
-                    ? subjects.yieldsTo().stream()
-                            .mapToLong(subject -> committed.getOrDefault(subject, 0L))
-                            .reduce(arrival.version(), Math::max)
-                    : arrival.version();
-        }
     }
 
     /** A version that nothing overtakes. */
@@ -70,12 +63,17 @@ public final class Order {
     private final Loop loop;
     private final Metadata metadata;
     private final Tokens tokens;
-    private final Intake intake;
     private final Effect effect;
     private final Subjects subjects;
     private final ApiCall call;
     private final boolean stated;
+    private final long sentAt;
+
+    /** The subject that only its copies have. */
+    private final String copies;
+
     private long asOf;
+    private CompletableFuture<?> spread = Done.now();
     private boolean needsFence = true;
 
     private Order(Intake intake, Effect effect, Subjects subjects, ApiCall call) {
@@ -83,14 +81,14 @@ public final class Order {
         this.loop = intake.loop;
         this.metadata = intake.metadata;
         this.tokens = intake.tokens;
-        this.intake = intake;
         this.effect = effect;
-        this.subjects = subjects;
+        this.copies = Subjects.named("copies", subjects.yieldsTo() + new String(call.body(), UTF_8));
+        this.subjects = subjects.firm().isEmpty() ? subjects : subjects.and(copies);
         this.call = call.with(this);
         this.stated = version != null;
-        this.asOf = version == null
-                ? intake.versionOf(call.arrival(), subjects)
-                : ApiCall.wholeNumber(MetadataVersion.HEADER, version, 0);
+        this.sentAt =
+                version == null ? call.arrival().version() : ApiCall.wholeNumber(MetadataVersion.HEADER, version, 0);
+        this.asOf = sentAt;
     }
 
     /** Signs and commits the request's one change. It fails retryably if a later order has overtaken it. */
@@ -103,18 +101,17 @@ public final class Order {
         }
         catchUp();
 
-        return metadata.commit(new Command.Ordered(asOf, subjects, signed(command)), patience)
+        long triedAsOf = asOf;
+        return metadata.commit(new Command.Ordered(sentAt, triedAsOf, binding(), signed(command)), patience)
                 .thenApply(state -> {
                     needsFence = false;
-                    subjects.overtakes()
-                            .forEach(subject -> intake.committed.merge(subject, state.version(), Math::max));
-                    return state;
+                    return startSpreading(state);
                 })
                 .exceptionallyCompose(error -> {
                     if (!isOvertaken(error)) {
                         return failedFuture(error);
                     }
-                    if (mayBeDatedAnew()) {
+                    if (mayBeDatedAnew() && metadata.state().version() > triedAsOf) {
                         return commit(command, patience);
                     }
                     // What overtook it may be a copy of its own, whose answer was lost.
@@ -144,9 +141,21 @@ public final class Order {
     }
 
     private boolean mayBeDatedAnew() {
-        return !stated
-                && call.arrival().isPrompt(loop)
-                && (effect == Effect.ONLY_ADDS || !call.arrival().metStall().getAsBoolean());
+        return !stated && call.arrival().isPrompt(loop);
+    }
+
+    /** Its subjects, of which those are firm that must keep its first date. */
+    private Subjects binding() {
+        boolean mayFollow = effect == Effect.ONLY_ADDS || call.arrival().isUndelayed(loop);
+        return mayFollow && !subjects.firm().isEmpty() ? subjects.withFirm(List.of(copies)) : subjects;
+    }
+
+    private ClusterState startSpreading(ClusterState landed) {
+        if (!subjects.firm().isEmpty()) {
+            spread = CompletableFuture.allOf(
+                    metadata.spread(landed.version()), call.arrival().awaitDating(loop, landed.version()));
+        }
+        return landed;
     }
 
     private void catchUp() {
@@ -156,10 +165,9 @@ public final class Order {
     }
 
     private CompletableFuture<Reply> carryOut(RouteTable.Endpoint endpoint) {
-        // An endpoint may work for longer before it commits, and this node may not have heard of the caller's last
-        // order yet.
+        // An endpoint may work for longer before it commits.
         Loop.Timer caughtUp = loop.schedule(Arrival.PROMPT.dividedBy(2), this::catchUp);
-        return Arrival.afterNextRead(loop)
+        CompletableFuture<Reply> outcome = Arrival.afterNextRead(loop)
                 .thenCompose(read -> {
                     long judgedAt = metadata.state().version();
                     // What an endpoint throws at once depends on no state, so every copy is refused alike.
@@ -169,6 +177,9 @@ public final class Order {
                             .thenCompose(idle -> idle ? confirm(answer, judgedAt, endpoint) : answer);
                 })
                 .whenComplete((reply, error) -> caughtUp.cancel());
+        return outcome.handle((reply, error) -> Done.DONE)
+                .thenCompose(ended -> spread)
+                .thenCompose(known -> outcome);
     }
 
     /**
@@ -189,7 +200,8 @@ public final class Order {
     }
 
     private CompletableFuture<ClusterState> fence(long version) {
-        return metadata.commit(new Command.Ordered(version, subjects.idle(), Command.Put.NOTHING));
+        return metadata.commit(new Command.Ordered(version, subjects.idle(), Command.Put.NOTHING))
+                .thenApply(this::startSpreading);
     }
 
     private static boolean isOvertaken(Throwable error) {

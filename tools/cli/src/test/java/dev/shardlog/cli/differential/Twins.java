@@ -2,7 +2,6 @@ package dev.shardlog.cli.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,14 +26,12 @@ final class Twins {
     private static final double SCORE_TOLERANCE = 2e-5;
 
     private static final double TOLERANCE = 1e-9;
-    private static final int MOST_RESENDS = 4;
 
     final Api theirs;
     final Api ours;
     private final List<String> differences = new ArrayList<>();
     private int requests;
     private int unanswered;
-    private int resent;
 
     Twins(Api theirs, Api ours) {
         this.theirs = theirs;
@@ -74,11 +71,6 @@ final class Twins {
         requests++;
         Api.Answer expected = theirs.send(method, path, body);
         Api.Answer actual = ours.send(method, path, body);
-        // On busy cores a node stalls, and then refuses an order that may be late. The manual says to send it again.
-        for (int copy = 0; copy < MOST_RESENDS && isOvertaken(actual); copy++) {
-            resent++;
-            actual = ours.send(method, path, body);
-        }
         try {
             if (expected.status() == 500) {
                 // It has failed, and says nothing about the right answer.
@@ -99,11 +91,6 @@ final class Twins {
         return expected;
     }
 
-    private static boolean isOvertaken(Api.Answer answer) {
-        return answer.status() == 503
-                && answer.json().at("/error/type").asString("").equals(Failure.OVERTAKEN);
-    }
-
     /** Shows the shortest differences, which are the easiest to follow. */
     void assertAgreed() {
         System.out.printf("%d of %d requests differ; OpenSearch failed %d%n", differences.size(), requests, unanswered);
@@ -114,7 +101,6 @@ final class Twins {
                         .collect(Collectors.joining("\n")))
                 .as("%d of %d requests differ", differences.size(), requests)
                 .isEmpty();
-        assertThat(resent).isLessThanOrEqualTo(1 + requests / 100);
         assertThat(unanswered).isLessThanOrEqualTo(requests / 100);
     }
 
