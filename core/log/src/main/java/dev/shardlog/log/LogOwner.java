@@ -8,6 +8,9 @@ public interface LogOwner {
     /** Entries are staged, and {@link ShardLog#flush} should be called soon. */
     void staged(ShardLog log);
 
+    /** All below this position is durable. It is released once the owner has called {@link ShardLog#witnessed}. */
+    void needsWitness(ShardLog log, long position);
+
     /** Called in order of position, before the batch's writes are acknowledged. */
     void released(ShardLog log, Batch batch);
 

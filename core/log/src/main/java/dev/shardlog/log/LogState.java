@@ -1,5 +1,8 @@
 package dev.shardlog.log;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.loglet.SegmentId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +76,50 @@ sealed interface LogState {
     /** The segment that {@link #link} adds. */
     default @Nullable OpenSegment next() {
         return null;
+    }
+
+    /** The link, if it may commit now. Readers may read all of an ended segment, so that much must be witnessed. */
+    default @Nullable Link proposal(long witnessed) {
+        return this instanceof Rolling
+                        || (this instanceof Bridging bridging
+                                && witnessed < bridging.link().next().start())
+                ? null
+                : link();
+    }
+
+    /** All below this position is durable, whichever link wins. There must be a {@link #current} segment. */
+    default long durableUntil() {
+        OpenSegment bridged = bridged();
+        long inCurrent = requireNonNull(current()).durableUntil();
+        return bridged == null ? inCurrent : Math.min(inCurrent, bridged.durableUntil());
+    }
+
+    /** See {@link ShardLog#mark}. */
+    default Mark markAt(long tail) {
+        Link link = link();
+        return link == null
+                ? new Mark(requireNonNull(current()).segment.id(), tail)
+                : new Mark(
+                        requireNonNull(link.last()), Math.min(tail, link.next().start()));
+    }
+
+    /**
+     * The chain's open segment, if its checkpoint is durable. Not if a link that leaves the checkpoint out may still commit,
+     * since cleanup must then find the one before.
+     */
+    default @Nullable SegmentId certainCheckpoint() {
+        OpenSegment current = current();
+        if (current == null || this instanceof Announced || !current.hasDurableCheckpoint()) {
+            return null;
+        }
+        Link link = link();
+        return link != null && link.end().length() < current.segment.openingLength() ? null : current.segment.id();
+    }
+
+    /** See {@link ShardLog#unconfirmedOpening}. */
+    default @Nullable OpenSegment unconfirmedOpening() {
+        OpenSegment newest = next() == null ? current() : next();
+        return newest == null || newest.hasDurableCheckpoint() ? null : newest;
     }
 
     default List<OpenSegment> segments() {

@@ -52,6 +52,8 @@ public final class ShardLog {
 
     private LogState state;
     private int segmentsOpened;
+    private long toldWitnesses;
+    private long witnessed;
     private boolean checkpointRecorded;
 
     /** What the last chain seen had announced. */
@@ -115,7 +117,13 @@ public final class ShardLog {
         switch (producers.match(entry, now)) {
             case ProducerTable.Refused(Verdict verdict, long forgottenSequence) ->
                 waiter.answer(
-                        place, verdict == Verdict.CONFLICT ? conflict(entry, refusal) : verdict, forgottenSequence, 0);
+                        place,
+                        verdict == Verdict.CONFLICT
+                                ? Conflicts.verdict(
+                                        entry, refusal, () -> producers.hasPendingRival(entry, tail(), clock.now()))
+                                : verdict,
+                        forgottenSequence,
+                        0);
             case ProducerTable.Resend(Receipt original) -> {
                 original.await(waiter, place);
                 if (original.position < tail()) {
@@ -132,21 +140,6 @@ public final class ShardLog {
                 }
             }
         }
-    }
-
-    /**
-     * By later aliases, a numbered request may have brought other content under the same sequence, so its sender has to look
-     * again. A pipeline's conflict can only be an entry whose receipt is gone, and {@code STALE} would deny that it is logged.
-     * An entry that is not released proves no conflict: a later owner may have logged this one in its place.
-     */
-    private Verdict conflict(Entry entry, @Nullable Verdict refusal) {
-        if (entry.window() == 0
-                && (refusal == Verdict.STALE || refusal == Verdict.OVERLOADED || refusal == Verdict.FENCED)) {
-            return refusal;
-        }
-        return entry.window() == 0 && producers.hasPendingRival(entry, tail(), clock.now())
-                ? Verdict.OUT_OF_ORDER
-                : Verdict.CONFLICT;
     }
 
     private Receipt stage(Entry entry) {
@@ -222,7 +215,7 @@ public final class ShardLog {
     }
 
     /**
-     * Ends the open segment at the first position not released, and carries what is pending into a new one. It asks
+     * Ends the open segment at the first position not durable, and carries the rest into a new one. It asks
      * nothing of the old backend, so it also backs out of one that is dead.
      */
     public void cut(Destination to) {
@@ -230,7 +223,7 @@ public final class ShardLog {
         if (state instanceof LogState.Rolling rolling) {
             rolling.next().close();
         }
-        bridge(to, current().durableLength(), current().bytes() - queue.pendingBytes());
+        bridge(to, current().durableLength(), durableBytes());
     }
 
     /**
@@ -265,7 +258,7 @@ public final class ShardLog {
                 }
                 OpenSegment next = new OpenSegment(segment, bytes, loop.nowNs());
                 carryPending(next);
-                bridge(next, old.durableLength(), old.bytes() - queue.pendingBytes());
+                bridge(next, old.durableLength(), durableBytes());
             }
         });
     }
@@ -282,6 +275,10 @@ public final class ShardLog {
         }
     }
 
+    private long durableBytes() {
+        return current().bytes() - queue.pendingBytesFrom(current().durableUntil());
+    }
+
     private void bridge(Destination to, long length, long bytes) {
         long start = current().segment.positionAfter(length);
         bridge(open(to, start, opening(start), segment(), current().durableUntil()), length, bytes);
@@ -295,6 +292,7 @@ public final class ShardLog {
                         ? new LogState.Rolling(old, link, next)
                         : new LogState.Bridging(old, link, next));
         owner.needsAttention(this);
+        tellWitnesses(state.durableUntil());
     }
 
     private List<byte[]> opening(long start) {
@@ -349,23 +347,12 @@ public final class ShardLog {
 
     /** The link to commit, again and again, until {@link #observe} shows it or the epoch has passed. */
     public @Nullable Link proposal() {
-        return state instanceof LogState.Rolling ? null : state.link();
+        return state.proposal(witnessed);
     }
 
-    /**
-     * The open segment, if its checkpoint is durable and the chain does not say so yet. A link that leaves the checkpoint
-     * out may still commit, and cleanup must then find the one before.
-     */
+    /** The open segment, if its checkpoint is durable and the chain does not say so yet. */
     public @Nullable SegmentId newCheckpoint() {
-        OpenSegment current = state.current();
-        if (current == null
-                || state instanceof LogState.Announced
-                || checkpointRecorded
-                || !current.hasDurableCheckpoint()) {
-            return null;
-        }
-        Link link = state.link();
-        return link != null && link.end().length() < current.segment.openingLength() ? null : current.segment.id();
+        return checkpointRecorded ? null : state.certainCheckpoint();
     }
 
     /** Learns from a committed chain of this epoch. */
@@ -388,12 +375,29 @@ public final class ShardLog {
         }
     }
 
-    /** Makes the transitions that wait for a backend, and releases what is durable. */
+    /** Answers {@link LogOwner#needsWitness}: disks that hold no copy now know that all below this position is durable. */
+    public void witnessed(long position) {
+        witnessed = Math.max(witnessed, position);
+        advance();
+    }
+
+    private void tellWitnesses(long durable) {
+        if (durable > toldWitnesses) {
+            toldWitnesses = durable;
+            owner.needsWitness(this, durable);
+        }
+    }
+
+    /** Makes the transitions that wait for a backend, and releases what is durable and witnessed. */
     private void advance() {
         if (state instanceof LogState.Linking(Link link, OpenSegment next)
                 && announced != null
                 && announced.id().equals(next.segment.id())
                 && next.hasDurableCheckpoint()) {
+            if (witnessed < tail()) {
+                tellWitnesses(tail());
+                return;
+            }
             become(new LogState.Announced(link, next));
             owner.opened(this);
         } else if (state instanceof LogState.Rolling(OpenSegment old, Link link, OpenSegment next)
@@ -404,10 +408,8 @@ public final class ShardLog {
         if (current == null) {
             return;
         }
-        OpenSegment bridged = state.bridged();
-        queue.release(
-                bridged == null ? current.durableUntil() : Math.min(current.durableUntil(), bridged.durableUntil()),
-                onReleased);
+        queue.release(Math.clamp(witnessed, tail(), state.durableUntil()), onReleased);
+        tellWitnesses(state.durableUntil());
         if (current.isBroken() || proposal() != null || newCheckpoint() != null) {
             owner.needsAttention(this);
         }
@@ -422,6 +424,10 @@ public final class ShardLog {
 
     public int shard() {
         return shard;
+    }
+
+    public int epoch() {
+        return epoch;
     }
 
     public boolean isWritable() {
@@ -453,8 +459,7 @@ public final class ShardLog {
 
     /** The newest segment, while its checkpoint is on its way to the backend. */
     public @Nullable OpenSegment unconfirmedOpening() {
-        OpenSegment newest = state.next() == null ? state.current() : state.next();
-        return newest == null || newest.hasDurableCheckpoint() ? null : newest;
+        return state.unconfirmedOpening();
     }
 
     /** The size of the newest segment's checkpoint. */
@@ -478,12 +483,7 @@ public final class ShardLog {
 
     /** How far readers may go in the chain's open segment. Writes past a link that has not committed lie in none yet. */
     public Mark mark() {
-        Link link = state.link();
-        return link == null
-                ? new Mark(segment().id(), tail())
-                : new Mark(
-                        requireNonNull(link.last()),
-                        Math.min(tail(), link.next().start()));
+        return state.markAt(tail());
     }
 
     /** The memory held by what is not released. */

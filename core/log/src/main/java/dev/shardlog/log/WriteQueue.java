@@ -12,7 +12,8 @@ import java.util.function.Consumer;
 
 /**
  * A shard's entries on their way to being acknowledged. An entry is <em>staged</em> when it gets its position,
- * <em>pending</em> once its batch has gone to the backend, and <em>released</em> when it and all before it are durable.
+ * <em>pending</em> once its batch has gone to the backend, and <em>released</em> when it and all before it are durable
+ * and witnessed.
  */
 final class WriteQueue {
     private final List<Entry> staged = new ArrayList<>();
@@ -79,6 +80,13 @@ final class WriteQueue {
 
     long pendingBytes() {
         return pendingBytes;
+    }
+
+    long pendingBytesFrom(long position) {
+        return pending.stream()
+                .filter(batch -> batch.position() >= position)
+                .mapToLong(batch -> batch.block().size())
+                .sum();
     }
 
     /** The first position not released. */

@@ -111,6 +111,11 @@ abstract class ShardInMemory implements LogOwner, Backend {
     }
 
     @Override
+    public void needsWitness(ShardLog durable, long position) {
+        durable.witnessed(position);
+    }
+
+    @Override
     public boolean mayRemember(Entry entry, boolean isProducerKnown) {
         return true;
     }

@@ -209,6 +209,21 @@ public record Timings(double scale) {
         return millis(2000);
     }
 
+    /** How long a writer waits for its witnesses before it tells more nodes. */
+    public Duration witnessHedge() {
+        return millis(20);
+    }
+
+    /** The silence of a witness after which writes no longer wait for it, even if no node can stand in. */
+    public Duration witnessSilence() {
+        return millis(200);
+    }
+
+    /** How long a witness may take over its sync. */
+    public Duration witnessCall() {
+        return millis(10_000);
+    }
+
     // Brokers.
 
     /** The silence of a broker that writes wait for, while another answers, after which new segments avoid it. */

@@ -48,6 +48,7 @@ final class Takeovers {
     private final LogTuning tuning;
     private final SegmentPolicy policy;
     private final TailProbe sightings;
+    private final WitnessPoll witnesses;
     private final BrokerTails brokerTails;
     private final TableBudget tables;
     private final LogOwner events;
@@ -60,6 +61,7 @@ final class Takeovers {
             LogTuning tuning,
             SegmentPolicy policy,
             TailProbe sightings,
+            WitnessPoll witnesses,
             TableBudget tables,
             LogOwner events) {
         this.tables = tables;
@@ -69,6 +71,7 @@ final class Takeovers {
         this.tuning = tuning;
         this.policy = policy;
         this.sightings = sightings;
+        this.witnesses = witnesses;
         this.brokerTails = new BrokerTails(loop, metadata);
         this.events = events;
     }
@@ -112,6 +115,9 @@ final class Takeovers {
         ClusterState state = metadata.state();
         Chain chain = state.shard(owned.number).chain();
         boolean wasInDoubt = Losses.isTailInDoubt(state, owned.number);
+        if (whatMayBeMissing(state, owned.number).isPresent()) {
+            witnesses.askAhead(owned.number);
+        }
         loop.when(
                 Done.now()
                         .thenCompose(begun -> {
@@ -171,20 +177,28 @@ final class Takeovers {
             found.skip(Gap.AFTER_LOST_BROKERS);
             return sightings.requireNoneFrom(end, owned, state);
         }
-        return askReaders(owned, end, state).thenCompose(none -> brokerTails.requireNoneFrom(end, owned.number, state));
+        int shard = owned.number;
+        Optional<String> missing = whatMayBeMissing(state, shard);
+        CompletableFuture<Done> heard = witnesses.hear(shard, missing.isPresent());
+        return missing.map(what -> sightings.requireNoneBeyondStored(end, shard, state, what))
+                .orElseGet(Done::now)
+                .thenCompose(none -> brokerTails.requireNoneFrom(end, shard, state))
+                .thenCompose(none -> heard)
+                .thenApply(done -> {
+                    witnesses.requireNoneFrom(end, shard, state, missing.orElse(BrokerTails.MISSING));
+                    return done;
+                });
     }
 
-    private CompletableFuture<Done> askReaders(OwnedShard owned, long end, ClusterState state) {
-        if (state.shard(owned.number).chain().isRebuilding()) {
-            return sightings.requireNoneBeyondStored(
-                    end, owned.number, state, "the rest of its log, or for 'recover --accept-loss'");
+    /** Empty if the end was told by the very servers that confirmed the last writes, as far as the state shows. */
+    private static Optional<String> whatMayBeMissing(ClusterState state, int shard) {
+        if (state.shard(shard).chain().isRebuilding()) {
+            return Optional.of("the rest of its log, or for 'recover --accept-loss'");
         }
-        if (TailProbe.isTailFromBucket(state, owned.number)) {
-            return sightings.requireNoneBeyondStored(end, owned.number, state, "an object that its bucket lacks");
+        if (TailProbe.isTailFromBucket(state, shard)) {
+            return Optional.of("an object that its bucket lacks");
         }
-        return TailProbe.isTailFromDisks(state, owned.number)
-                ? sightings.requireNoneBeyondStored(end, owned.number, state, BrokerTails.MISSING)
-                : Done.now();
+        return TailProbe.isTailFromDisks(state, shard) ? Optional.of(BrokerTails.MISSING) : Optional.empty();
     }
 
     private void claim(OwnedShard owned, long bytes) {

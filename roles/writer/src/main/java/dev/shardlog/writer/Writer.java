@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.backends.StoredTails;
+import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.cluster.detour.NodeDetourServer;
 import dev.shardlog.cluster.status.AskUnwritable;
 import dev.shardlog.cluster.status.DryAppend;
@@ -71,6 +72,7 @@ public final class Writer {
     private final TailCache cache;
     private final TailServer tails;
     private final TailProbe sightings;
+    private final WitnessRounds witnesses;
     private final Trigger flush;
     private final Trigger steer;
     private final List<ShardLog> staged = new ArrayList<>();
@@ -84,6 +86,7 @@ public final class Writer {
             Metadata metadata,
             Presence presence,
             Function<String, Backend> backends,
+            Witness own,
             WriterTuning tuning) {
         this.loop = loop;
         this.metadata = metadata;
@@ -101,9 +104,18 @@ public final class Writer {
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
         this.sightings = new TailProbe(loop, network, shards);
+        this.witnesses = new WitnessRounds(loop, network, metadata, presence.name(), own);
         this.tables = new TableBudget(shards, tuning.tableBytes());
         this.takeovers = new Takeovers(
-                loop, metadata, new ChainReader(backends), tuning.log(), steering, sightings, tables, new Events());
+                loop,
+                metadata,
+                new ChainReader(backends),
+                tuning.log(),
+                steering,
+                sightings,
+                new WitnessPoll(loop, network, metadata),
+                tables,
+                new Events());
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
         Network served = NodeDetourServer.on(network, metadata);
         served.serveInParts(Append.class, (append, early) -> intake.append(aliases.screened(append), early));
@@ -285,6 +297,11 @@ public final class Writer {
         public void staged(ShardLog log) {
             staged.add(log);
             flush.request();
+        }
+
+        @Override
+        public void needsWitness(ShardLog log, long position) {
+            witnesses.add(log, position);
         }
 
         @Override

@@ -12,7 +12,10 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.backends.DiskWitness;
 import dev.shardlog.cluster.backends.KnownEnds;
+import dev.shardlog.cluster.backends.Witness;
+import dev.shardlog.cluster.backends.WitnessFiles;
 import dev.shardlog.cluster.client.DebtWitness;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
@@ -37,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -84,6 +88,7 @@ public final class SimCluster {
     private final Map<String, HeapPool> heaps = new HashMap<>();
     private final Map<String, Gateway> gateways = new HashMap<>();
     private final Map<String, MetadataMember> metadataMembers = new HashMap<>();
+    private final Map<SimDisk, SimDisk> witnessFolders = new WeakHashMap<>();
     private final boolean servesHttp;
     private final UnaryOperator<String> zones;
     private List<Address> members;
@@ -242,12 +247,14 @@ public final class SimCluster {
         metadata.onChange(() -> lastStates.put(name, metadata.state()));
         var _ = new DebtWitness(node, metadata, name);
         metadata.onChange(() -> metadata.setDebtOnDisk(ArchiveState.debt(metadata.state())));
+        witnessFolder(disk).losePower();
+        Witness witness = new DiskWitness(node, node.network(), name, witnessFolder(disk));
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
         heaps.put(name, parts.heap);
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members));
             case COORDINATOR -> parts.startCoordinator();
-            case WRITER -> parts.startWriter(servesHttp ? 16 : 1, tableBytes);
+            case WRITER -> parts.startWriter(servesHttp ? 16 : 1, tableBytes, witness);
             case BROKER -> parts.startBroker(backend);
             case OBJECT_LOG -> parts.startObjectLog(strayBuckets.getOrDefault(name, bucket), backend);
             case INDEXER -> parts.startIndexer(bucket);
@@ -256,6 +263,11 @@ public final class SimCluster {
         if (servesHttp && (role == Role.WRITER || role == Role.INDEXER)) {
             gateways.put(name, parts.startGateway(this::saw));
         }
+    }
+
+    /** The folder with the {@link WitnessFiles} that lies beside a role's own. That of a copied disk is empty. */
+    SimDisk witnessFolder(SimDisk disk) {
+        return witnessFolders.computeIfAbsent(disk, unused -> new SimDisk(world.random()));
     }
 
     /** Loses a node's {@link SeenVersion}, which otherwise outlives every fault here. */
@@ -270,6 +282,11 @@ public final class SimCluster {
 
     /** What a node's disk tells a recovery. */
     NodeReport.Stored storedBy(String name) {
+        return storedBy(name, node(name).disk());
+    }
+
+    /** The same, where the node has been given this disk. */
+    NodeReport.Stored storedBy(String name, SimDisk disk) {
         Seen seen = seenVersions.getOrDefault(name, Seen.NOTHING);
         ClusterState last = seen.version() == 0 ? ClusterState.UNCREATED : requireNonNull(lastStates.get(name));
         return new NodeReport.Stored(
@@ -277,7 +294,8 @@ public final class SimCluster {
                 ArchiveState.of(last).archivedVersion(),
                 ArchiveState.debt(last),
                 seen.version() > 0,
-                last.version() == seen.version() ? KnownEnds.shownBy(last) : KnownEnds.NONE);
+                WitnessFiles.positionsOn(witnessFolder(disk))
+                        .max(last.version() == seen.version() ? KnownEnds.shownBy(last) : KnownEnds.NONE));
     }
 
     /** Kills these nodes, and lets no fault that ends start them, until the next call. */

@@ -15,6 +15,7 @@ import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BrokersLog;
 import dev.shardlog.cluster.backends.BucketRecord;
+import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.cluster.client.MetadataClient;
 import dev.shardlog.coordinator.Coordinator;
 import dev.shardlog.gateway.Gateway;
@@ -100,7 +101,7 @@ final class SimRoles {
      * @param room how many times larger its queues and producer tables are. Those behind gateways must hold two of the
      *     largest request, and every gateway's producers, as on a real writer
      */
-    void startWriter(int room, long tableBytes) {
+    void startWriter(int room, long tableBytes, Witness own) {
         WriterTuning tuning = new WriterTuning(
                 new LogTuning(48 * room, Duration.ofDays(1), 8192, 4096, 1 << 10, 1 << 10),
                 Duration.ofNanos(500_000),
@@ -110,7 +111,7 @@ final class SimRoles {
                 tableBytes,
                 32 << 10,
                 Duration.ofSeconds(3));
-        var _ = new Writer(node, network, metadata, presence, backends, tuning).countedIn(heap);
+        var _ = new Writer(node, network, metadata, presence, backends, own, tuning).countedIn(heap);
     }
 
     void startBroker(String backend) {

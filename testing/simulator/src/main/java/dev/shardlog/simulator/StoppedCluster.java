@@ -93,7 +93,7 @@ final class StoppedCluster {
                         roles,
                         (name, joined) -> completedFuture(
                                 disks.containsKey(name)
-                                        ? new NodeReport(Activity.STOPPED, cluster.storedBy(name))
+                                        ? new NodeReport(Activity.STOPPED, cluster.storedBy(name, disk(name)))
                                         : new NodeReport(Activity.SILENT, null)),
                         declared)
                 .run(node.wallMicros());

@@ -7,7 +7,6 @@ import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.log.Segment;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
@@ -116,7 +115,6 @@ class LostBrokerTailTest {
     }
 
     @Test
-    @KnownBug(id = "loss-20", failsWith = "the shard has opened short")
     void noPositionOfTheLastSecondIsGivenAgainAfterAnOldAndAnEmptyDisk() {
         Scene scene = scene(0);
         scene.call(0).await();
@@ -124,6 +122,6 @@ class LostBrokerTailTest {
         SimDisk old = scene.cluster.node("broker-1").disk().copy();
         scene.call(0).await();
 
-        assertWaitsUntilTheDiskIsBack(scene, latest -> old, "");
+        assertWaitsUntilTheDiskIsBack(scene, latest -> old, "notes that they were durable");
     }
 }

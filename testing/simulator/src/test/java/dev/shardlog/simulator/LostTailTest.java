@@ -7,6 +7,7 @@ import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.backends.StoredTails;
+import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
@@ -62,6 +63,17 @@ class LostTailTest {
                 .drop(message -> message.from().startsWith("object-log")
                         && (message.request() instanceof StoredTails.Vouch
                                 || message.request() instanceof MetadataProtocol.CommitCommand));
+    }
+
+    /** As {@link #writeAndLose}, where the writer is the only witness that it reaches, and loses its disk. */
+    private static Map<String, byte[]> writeAndLoseWithItsWitness(Scene scene, Runnable write) {
+        Wires.Rule alone = scene.world.wires().drop(message -> message.request() instanceof Witness.Note);
+        Map<String, byte[]> lost = writeAndLose(scene, write);
+        alone.lift();
+        SimDisk folder =
+                scene.cluster.witnessFolder(scene.cluster.node("writer-1").disk());
+        folder.list().forEach(folder::loseFile);
+        return lost;
     }
 
     private static void assertWaitsUntilItIsBack(Scene scene, Map<String, byte[]> lost, String because) {
@@ -132,7 +144,7 @@ class LostTailTest {
         Http http = new Http(scene.cluster, "shopper");
         http.await("PUT /shop/_doc/first", "{}");
         Wires.Rule silence = silenceTheService(scene);
-        writeAndLose(scene, () -> http.await("PUT /shop/_doc/lost", "{}"));
+        writeAndLoseWithItsWitness(scene, () -> http.await("PUT /shop/_doc/lost", "{}"));
         scene.cluster.node(INDEXER).pause();
         silence.lift();
         rebootTheDead(scene);
@@ -170,7 +182,7 @@ class LostTailTest {
                 .wires()
                 .drop(message -> message.request() instanceof MetadataProtocol.CommitCommand commit
                         && commit.command() instanceof ConsumerCommand.Pass);
-        Map<String, byte[]> lost = writeAndLose(scene, () -> {
+        Map<String, byte[]> lost = writeAndLoseWithItsWitness(scene, () -> {
             http.await("PUT /shop/_doc/lost", "{}");
             scene.world.runFor(Duration.ofMinutes(ahead == Ahead.FILES ? 2 : 6));
             kill(scene, List.of(INDEXER));
@@ -197,12 +209,23 @@ class LostTailTest {
     }
 
     @Test
+    void noPositionIsGivenAgainWhenTheMembersHaveNotHeardFromTheService() {
+        Scene scene = scene(0);
+        scene.call(0).await();
+        Wires.Rule silence = silenceTheService(scene);
+        Map<String, byte[]> lost = writeAndLose(scene, () -> scene.call(0).await());
+        silence.lift();
+        assertWaitsUntilItIsBack(scene, lost, "notes that they were durable");
+    }
+
+    @Test
     @KnownBug(id = "loss-8", failsWith = "the shard has opened short")
     void noPositionIsGivenAgainWhenEveryWitnessIsGone() {
         Scene scene = scene(0);
         scene.call(0).await();
         Wires.Rule silence = silenceTheService(scene);
-        Map<String, byte[]> lost = writeAndLose(scene, () -> scene.call(0).await());
+        Map<String, byte[]> lost =
+                writeAndLoseWithItsWitness(scene, () -> scene.call(0).await());
         silence.lift();
         assertWaitsUntilItIsBack(scene, lost, "");
     }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.backends.WitnessFiles;
 import dev.shardlog.cluster.client.SeenEnds;
 import dev.shardlog.cluster.client.SeenVersion;
 import dev.shardlog.host.FolderDisk;
@@ -28,6 +29,7 @@ import java.time.Duration;
  * owner, owner.copy  the {@link FolderLabel}
  * seen-version       the {@link dev.shardlog.cluster.client.SeenVersion}
  * seen-ends          the {@link SeenEnds}
+ * witnessed-1, -2    the {@link WitnessFiles}
  * state/             the role's files
  * </pre>
  */
@@ -85,7 +87,7 @@ public final class DataFolder implements AutoCloseable {
                 SeenVersion.readArchived(top),
                 SeenVersion.readDebt(top),
                 seen.version() > 0 && !disk().list().isEmpty(),
-                SeenEnds.read(top));
+                SeenEnds.read(top).max(WitnessFiles.positionsOn(top)));
     }
 
     /** The folder itself. */

@@ -9,6 +9,8 @@ import dev.shardlog.bucket.S3Bucket;
 import dev.shardlog.cluster.Economy;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.DiskWitness;
+import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.cluster.client.DebtWitness;
 import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.cluster.client.MetadataClient;
@@ -47,6 +49,7 @@ public final class Host {
     private @Nullable MetadataClient metadata;
     private @Nullable Presence presence;
     private @Nullable Bucket bucket;
+    private @Nullable Witness witness;
 
     Host(Node node, EventLoop eventLoop, Decorator decorator, @Nullable MetadataClient sibling) {
         this.sibling = sibling;
@@ -128,6 +131,15 @@ public final class Host {
         return presence;
     }
 
+    /** Only the main loop has one. */
+    public Witness witness() {
+        if (witness == null) {
+            witness = new DiskWitness(
+                    loop, network, node.config().name(), node.data().top());
+        }
+        return witness;
+    }
+
     /** Joins on behalf of a role that knows nothing of membership. Any thread may call. */
     public void joinReporting(Supplier<Condition> condition) {
         loop.execute(() -> {
@@ -192,6 +204,7 @@ public final class Host {
 
     void listen() {
         build(this::answerRecoveries);
+        build(this::witness);
         if (node.config().role() == Role.WRITER) {
             build(this::followTokens);
         } else {

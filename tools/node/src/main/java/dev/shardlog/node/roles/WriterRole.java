@@ -22,6 +22,7 @@ final class WriterRole {
                         host.metadata(),
                         host.presence(),
                         new Backends(host),
+                        host.witness(),
                         WriterTuning.DEFAULT)
                 .countedIn(heap));
         // The code of real writes would wait for the compiler behind that of the made-up searches.

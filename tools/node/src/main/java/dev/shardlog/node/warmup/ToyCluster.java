@@ -16,6 +16,7 @@ import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
@@ -71,6 +72,7 @@ final class ToyCluster {
                 metadata,
                 join(WRITER, Role.WRITER),
                 backends,
+                ends -> Done.now(),
                 WriterTuning.DEFAULT.withCacheBytes(CACHE_BYTES));
         INDEXERS.forEach(name -> startIndexer(name, withLucene));
         this.gateway = Gateway.connect(loop, network, metadata, backends, WRITER, TOKEN::equals, HeapPool.unlimited());

@@ -20,6 +20,7 @@ import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Codecs;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.testkit.OddInput;
 import dev.shardlog.testkit.SimBucket;
@@ -229,6 +230,7 @@ class GatewayFuzzTest {
                 metadata,
                 join(node, metadata, Role.WRITER),
                 name -> backend,
+                ends -> Done.now(),
                 WriterTuning.DEFAULT);
         gateway = Gateway.connect(
                 node, node.network(), metadata, name -> backend, "writer", "fuzz"::equals, HeapPool.unlimited());

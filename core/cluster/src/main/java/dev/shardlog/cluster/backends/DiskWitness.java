@@ -1,0 +1,85 @@
+package dev.shardlog.cluster.backends;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes a node a {@link Witness}. It needs no metadata, and all notes that arrive during one sync share the next. */
+public final class DiskWitness implements Witness {
+    private static final int MAX_WAITING = 4096;
+
+    private final Loop loop;
+    private final String name;
+    private final Worker worker;
+    private final WitnessFiles files;
+    private final DurableEnds ends;
+    private final List<CompletableFuture<Done>> waiting = new ArrayList<>();
+    private boolean syncing;
+
+    public DiskWitness(Loop loop, Network network, String name, Disk disk) {
+        this.loop = loop;
+        this.name = name;
+        this.worker = loop.worker("witness");
+        this.files = new WitnessFiles(disk);
+        try {
+            this.ends = files.load();
+        } catch (IOException fatal) {
+            throw new UncheckedIOException(fatal);
+        }
+        network.serve(Note.class, told -> {
+            requireNamed(told.witness());
+            return note(told.ends());
+        });
+        network.serve(Ask.class, asked -> {
+            requireNamed(asked.witness());
+            return completedFuture(new Noted(ends.only(asked.shards()).encode()));
+        });
+    }
+
+    /** A node at another's old address must not count twice. */
+    private void requireNamed(String meant) {
+        if (!meant.equals(name)) {
+            throw Failure.retryable("this is " + name + ", not " + meant);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Done> note(byte[] told) {
+        if (waiting.size() >= MAX_WAITING) {
+            return failedFuture(new Failure(Failure.Kind.OVERLOADED, "the disk of " + name + " is slow"));
+        }
+        ends.raise(told);
+        CompletableFuture<Done> synced = new CompletableFuture<>();
+        waiting.add(synced);
+        sync();
+        return synced;
+    }
+
+    private void sync() {
+        if (syncing || waiting.isEmpty()) {
+            return;
+        }
+        syncing = true;
+        List<CompletableFuture<Done>> served = List.copyOf(waiting);
+        waiting.clear();
+        byte[] all = ends.encode();
+        loop.when(
+                worker.run(() -> files.store(all)).whenComplete((done, failure) -> {
+                    syncing = false;
+                    sync();
+                }),
+                done -> served.forEach(each -> each.complete(done)),
+                failure -> served.forEach(each -> each.completeExceptionally(failure)));
+    }
+}

@@ -1,0 +1,43 @@
+package dev.shardlog.cluster.backends;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node whose disk notes how far shards' logs are durable, before their writers release that much. Old disks, and a bucket without its
+ * newest objects, look as if the last writes had never been sent, so only such a note can tell a takeover that it has found too little.
+ */
+public interface Witness {
+    /** Asks the node of this name to {@link #note} some {@link DurableEnds}. */
+    @WireName("witness.note")
+    record Note(String witness, byte[] ends) implements Request<Done> {}
+
+    /** Asks it what it has been told of some shards. */
+    @WireName("witness.ask")
+    record Ask(String witness, List<Integer> shards) implements Request<Noted> {}
+
+    /** Some {@link DurableEnds}. */
+    record Noted(byte[] ends) {}
+
+    /** Completes once these {@link DurableEnds} are synced. */
+    CompletableFuture<Done> note(byte[] ends);
+
+    /** The nodes that may be told. No broker is, since its note would be lost with the copy that it speaks of. */
+    static List<Member> allIn(ClusterState state) {
+        return state.members().values().stream()
+                .filter(node -> node.role() != Role.BROKER && node.liveness() != Liveness.LOST)
+                .toList();
+    }
+
+    /** How many of some nodes are metadata members. */
+    static long membersAmong(List<Member> nodes) {
+        return nodes.stream().filter(node -> node.role() == Role.METADATA).count();
+    }
+}

@@ -1,0 +1,88 @@
+package dev.shardlog.cluster.backends;
+
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The {@link DurableEnds} on a witness's disk. Two files take all of them in turn, so a torn write costs nothing that was
+ * confirmed. Every call blocks.
+ *
+ * <pre>
+ * 0     4        8
+ * | crc | length | ends |
+ * </pre>
+ */
+public final class WitnessFiles {
+    static final List<String> NAMES = List.of("witnessed-1", "witnessed-2");
+    private static final int HEADER_BYTES = 8;
+    private static final int MAX_BYTES = 16 << 20;
+
+    private final Disk disk;
+    private int next;
+
+    WitnessFiles(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** What a disk tells a recovery. */
+    public static KnownEnds positionsOn(Disk disk) {
+        try {
+            return endsOn(disk).positions();
+        } catch (IOException fatal) {
+            throw new UncheckedIOException(fatal);
+        }
+    }
+
+    private static DurableEnds endsOn(Disk disk) throws IOException {
+        return new DurableEnds().raise(read(disk, NAMES.getFirst())).raise(read(disk, NAMES.getLast()));
+    }
+
+    /** Call it first. A process that was killed may have left the newer file unsynced, and the older one is about to be overwritten. */
+    DurableEnds load() throws IOException {
+        for (String name : NAMES.stream().filter(disk.names()::contains).toList()) {
+            try (Disk.File file = disk.open(name)) {
+                file.sync();
+            }
+            disk.syncFolder();
+        }
+        DurableEnds ends = endsOn(disk);
+        next = Arrays.equals(read(disk, NAMES.getFirst()), ends.encode()) ? 1 : 0;
+        return ends;
+    }
+
+    /** Empty if the file is missing or damaged. */
+    private static byte[] read(Disk disk, String name) throws IOException {
+        if (!disk.names().contains(name)) {
+            return new byte[0];
+        }
+        try (Disk.File file = disk.open(name)) {
+            byte[] bytes = new byte[Math.clamp(file.size(), HEADER_BYTES, MAX_BYTES)];
+            file.salvage(0, ByteBuffer.wrap(bytes));
+            int length = Bytes.getInt(bytes, Bytes.CRC_BYTES);
+            return length >= HEADER_BYTES && length <= bytes.length && Bytes.isIntact(bytes, 0, length)
+                    ? Arrays.copyOfRange(bytes, HEADER_BYTES, length)
+                    : new byte[0];
+        }
+    }
+
+    Done store(byte[] ends) throws IOException {
+        int length = HEADER_BYTES + ends.length;
+        byte[] bytes =
+                ByteBuffer.allocate(length).putInt(0).putInt(length).put(ends).array();
+        try (Disk.File file = disk.open(NAMES.get(next))) {
+            if (file.size() == 0) {
+                disk.syncFolder();
+            }
+            file.write(0, ByteBuffer.wrap(Bytes.stamp(bytes)));
+            file.sync();
+        }
+        next = 1 - next;
+        return Done.DONE;
+    }
+}

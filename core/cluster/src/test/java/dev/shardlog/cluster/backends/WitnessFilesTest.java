@@ -1,0 +1,62 @@
+package dev.shardlog.cluster.backends;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.testkit.SimDisk;
+import java.io.IOException;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WitnessFilesTest {
+    private static final int SHARDS = 64;
+
+    private static byte[] allAt(long position) {
+        DurableEnds ends = new DurableEnds();
+        IntStream.range(0, SHARDS).forEach(shard -> ends.raise(shard, new DurableEnds.End(1, position)));
+        return ends.encode();
+    }
+
+    private static WitnessFiles loaded(SimDisk disk) throws IOException {
+        WitnessFiles files = new WitnessFiles(disk);
+        files.load();
+        return files;
+    }
+
+    @Test
+    void tornWritesCostNoConfirmedNote() throws IOException {
+        for (int seed = 0; seed < 200; seed++) {
+            SimDisk disk = new SimDisk(new SplittableRandom(seed));
+            WitnessFiles files = loaded(disk);
+            long confirmed = 1 + seed % 3;
+            for (int position = 1; position <= confirmed; position++) {
+                files.store(allAt(position));
+            }
+            for (int crash = 1; crash <= 2; crash++) {
+                WitnessFiles next = loaded(disk);
+                byte[] torn = allAt(confirmed + crash);
+                disk.losePowerAfter(1);
+                assertThatThrownBy(() -> next.store(torn)).isInstanceOf(RuntimeException.class);
+                assertThat(WitnessFiles.positionsOn(disk).of(SHARDS - 1)).isBetween(confirmed, confirmed + crash);
+            }
+        }
+    }
+
+    @Test
+    void damageNeverMakesAWitnessKnowMore() throws IOException {
+        SimDisk disk = new SimDisk(new SplittableRandom(1));
+        WitnessFiles files = loaded(disk);
+        files.store(allAt(1));
+        files.store(allAt(2));
+        for (String name : WitnessFiles.NAMES) {
+            for (int at = 0; at < disk.peek(name).length; at++) {
+                disk.flipBit(name, at);
+                assertThat(WitnessFiles.positionsOn(disk).positions())
+                        .hasSize(SHARDS)
+                        .isSubsetOf(1L, 2L);
+                disk.flipBit(name, at);
+            }
+        }
+    }
+}
