@@ -101,7 +101,11 @@ class CutLinkTest {
         int status = scene.world.await(answer).status();
 
         outage.lift();
-        http.await("PUT /shop/_doc/other", "{}");
+        // Through the same gateway, it would have the same producer, and the late copy would be refused for its older
+        // sequence.
+        CompletableFuture<Http.Answer> other = new CompletableFuture<>();
+        http.sendTo("writer-1", "PUT /shop/_doc/other", "{}", null, other::complete);
+        assertThat(scene.world.await(other).isOk()).isTrue();
         link.lift();
         scene.runMillis(1000);
 

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -73,7 +74,10 @@ class SlowNodesTest {
     @Test
     @KnownBug(id = "hang-13", failsWith = "the longest wait in the cut")
     void aCutZoneHoldsUpNoWriteForTwoSeconds() {
-        Scene scene = inThreeZones();
+        inThreeZones().forEach(SlowNodesTest::assertWritesGoOnInACut);
+    }
+
+    private static void assertWritesGoOnInACut(Scene scene) {
         SteadyWrites writes = loadSlowly(scene);
         List<String> lost = scene.cluster.zone(scene.cluster.leader());
 
@@ -92,7 +96,10 @@ class SlowNodesTest {
     @Test
     @KnownBug(id = "hang-13", failsWith = "more than [max_staleness] allows")
     void freshSearchesGoOnFromTwoSecondsAfterALinkBetweenZonesIsCut() {
-        Scene scene = inThreeZones();
+        inThreeZones().forEach(SlowNodesTest::assertFreshSearchesGoOnInACut);
+    }
+
+    private static void assertFreshSearchesGoOnInACut(Scene scene) {
         Http shop = new Http(scene.cluster, "shop");
         shop.await("PUT /shop/_doc/1?refresh=true", "{}");
         loadSlowly(scene);
@@ -143,8 +150,11 @@ class SlowNodesTest {
         return answer;
     }
 
-    private static Scene inThreeZones() {
-        return new Scene(1, new SimCluster.Shape(6, 3, 3, 3, 3, 3, 3, Duration.ofHours(1)), OBJECTS, 3);
+    /** Several, since about one seed in six passes by luck. */
+    private static Stream<Scene> inThreeZones() {
+        return Stream.of(1, 2, 3)
+                .map(seed ->
+                        new Scene(seed, new SimCluster.Shape(6, 3, 3, 3, 3, 3, 3, Duration.ofHours(1)), OBJECTS, 3));
     }
 
     /** The busiest node then works for about 60% of the time. */
