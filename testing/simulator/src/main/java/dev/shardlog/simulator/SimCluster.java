@@ -267,7 +267,7 @@ public final class SimCluster {
 
     /** The folder with the {@link WitnessFiles} that lies beside a role's own. That of a copied disk is empty. */
     SimDisk witnessFolder(SimDisk disk) {
-        return witnessFolders.computeIfAbsent(disk, unused -> new SimDisk(world.random()));
+        return witnessFolders.computeIfAbsent(disk, _ -> new SimDisk(world.random()));
     }
 
     /** Loses a node's {@link SeenVersion}, which otherwise outlives every fault here. */

@@ -29,7 +29,7 @@ class WitnessFilesTest {
         for (int seed = 0; seed < 200; seed++) {
             SimDisk disk = new SimDisk(new SplittableRandom(seed));
             WitnessFiles files = loaded(disk);
-            long confirmed = 1 + seed % 3;
+            long confirmed = 1L + seed % 3;
             for (int position = 1; position <= confirmed; position++) {
                 files.store(allAt(position));
             }
