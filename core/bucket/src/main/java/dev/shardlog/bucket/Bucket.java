@@ -77,6 +77,11 @@ public interface Bucket {
         return Optional.empty();
     }
 
+    /** Asks the store for its rules, so that {@link #expiry} also names one that no answer about an object shows. It never fails. */
+    default CompletableFuture<Done> learnRules() {
+        return Done.now();
+    }
+
     /** Why this node's checks of the bucket fail, or that they have yet to pass. */
     default Optional<String> fault() {
         return Optional.empty();

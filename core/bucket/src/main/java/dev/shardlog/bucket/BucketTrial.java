@@ -60,6 +60,7 @@ final class BucketTrial {
                         contents, "does not end a range at the object's end", () -> bucket.get(key, 0, 2 * BYTES)))
                 .thenCompose(done -> putAgain(key, contents))
                 .thenCompose(done -> delete(key, ATTEMPTS))
+                .thenCompose(done -> bucket.learnRules())
                 .thenCompose(done -> attempt("ask for versioning", () -> bucket.isVersioned(key + "-versioned")))
                 .thenApply(versioned -> {
                     if (versioned) {

@@ -173,19 +173,24 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                                                 .checksumCRC32C(
                                                         checksumHeader(Bytes.crc32c(contents, 0, contents.length))),
                                         AsyncRequestBody.fromBytesUnsafe(contents))
-                                .thenApply(stored -> acknowledge(key, stored))));
+                                .thenApply(stored -> acknowledge(key, contents.length, stored))));
     }
 
-    private Done acknowledge(String key, PutObjectResponse stored) {
+    private Done acknowledge(String key, int bytes, PutObjectResponse stored) {
         S3Answers.requireStored(stored);
         lastPutNamedVersion = S3Versioning.namesVersion(stored.versionId());
-        rules.note(key, stored.expiration());
+        rules.note(key, bytes, stored.expiration());
         return Done.DONE;
     }
 
     @Override
     public Optional<String> expiry() {
         return rules.any();
+    }
+
+    @Override
+    public CompletableFuture<Done> learnRules() {
+        return rules.learn(S3Lifecycle.harmfulRule(new AtEndpoint(steering.choose()), config.name(), root));
     }
 
     @Override
@@ -230,7 +235,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                 .whenComplete((found, error) -> {
                     body.unwatch();
                     if (error == null && !key.equals(WARM_UP_KEY)) {
-                        rules.note(key, body.expiration());
+                        found.ifPresentOrElse(
+                                bytes -> rules.note(key, bytes.length, body.expiration()), () -> rules.noteAbsent(key));
                     }
                 });
     }

@@ -245,6 +245,42 @@ class S3BucketTest {
         assertThat(bucket.expiry()).isEmpty();
     }
 
+    @Test
+    void aLifecycleRuleOutlivesTheObjectThatShowedIt() {
+        answer(Map.of("ETag", "\"1\"", "x-amz-expiration", "rule-id=large-objects"), "");
+        await(any -> bucket.put("log/1", new byte[100]));
+        answers = request -> request.method().equals("PUT") ? new Answer(200, TAGGED, "") : refusal(404, "NoSuchKey");
+        await(any -> bucket.get("log/1"));
+        await(any -> bucket.put("log/2", new byte[1]));
+        assertThat(bucket.expiry()).contains("rule-id=large-objects");
+        await(any -> bucket.put("log/3", new byte[100]));
+        assertThat(bucket.expiry()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Enabled, <Filter/>, GLACIER, true",
+        "Enabled, <Filter><And><Prefix>c/log/</Prefix></And></Filter>, DEEP_ARCHIVE, true",
+        "Enabled, <Filter/>, GLACIER_IR, false",
+        "Disabled, <Filter/>, GLACIER, false",
+        "Enabled, <Prefix>other/</Prefix>, GLACIER, false",
+        "Enabled, <Filter><Prefix>other/</Prefix></Filter>, GLACIER, false",
+        "Enabled, <Filter><Tag><Key>a</Key><Value>b</Value></Tag></Filter>, GLACIER, false"
+    })
+    void aRuleThatMovesOurObjectsToColdStorageIsKnownUntilItIsRemoved(
+            String status, String filter, String to, boolean harms) {
+        answer(
+                Map.of(),
+                "<LifecycleConfiguration><Rule><ID>cold</ID>" + filter + "<Status>" + status
+                        + "</Status><Transition><Days>1</Days><StorageClass>" + to
+                        + "</StorageClass></Transition></Rule></LifecycleConfiguration>");
+        await(any -> bucket.learnRules());
+        assertThat(bucket.expiry().isPresent()).isEqualTo(harms);
+        answers = request -> refusal(404, "NoSuchLifecycleConfiguration");
+        await(any -> bucket.learnRules());
+        assertThat(bucket.expiry()).isEmpty();
+    }
+
     /** The SDK reads these as it does the environment and the profile. */
     @ParameterizedTest
     @CsvSource({"aws.useDualstackEndpoint, true", "aws.useFipsEndpoint, true", "http.proxyHost, 127.0.0.1"})

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Base}s, and the log that has to be kept from them on. Each shard keeps the newest base that is older than the
- * retention, and all after it. So every instant of the retention has a base before it. Bases age by {@link ElapsedTime}.
+ * retention and has been read back, and all after it.
+ * So every instant of the retention has a base before it. Bases age by {@link ElapsedTime}.
  *
  * <pre>
  * bases/MANIFEST    a {@link Base}
@@ -118,7 +119,7 @@ public final class Bases {
 
     private @Nullable Base newestExpired(int shard) {
         return ofShard(shard).reversed().stream()
-                .filter(this::isExpired)
+                .filter(base -> isExpired(base) && !base.unchecked())
                 .findFirst()
                 .orElse(null);
     }

@@ -13,11 +13,19 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotPointers {
     public static final String PREFIX = "snapshots/";
 
+    /** Rewritten as a move of the bucket begins. An upload is published only if it has not been since the upload began. */
+    public static final String MOVES = "snapshot-moves";
+
     /** The part of a pointer that is read here. */
     record Standing(
             boolean damaged,
+            boolean unreadable,
             long @Nullable [] positions,
-            @Nullable String manifest) {}
+            @Nullable String manifest) {
+        boolean isLost() {
+            return damaged && !unreadable;
+        }
+    }
 
     private SnapshotPointers() {}
 

@@ -23,6 +23,7 @@ import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.indexer.search.SearchWorkers;
 import dev.shardlog.indexer.search.Searches;
 import dev.shardlog.indexer.segments.SegmentExchange;
+import dev.shardlog.indexer.upkeep.BaseKeeper;
 import dev.shardlog.indexer.upkeep.RetiredSnapshots;
 import dev.shardlog.query.messages.ChangeMessages;
 import dev.shardlog.query.messages.ExportMessages;
@@ -54,6 +55,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,6 +73,7 @@ public final class Indexer {
     private final Presence presence;
     private final Searches searches;
     private final HostedPartitions hosted;
+    private final BaseKeeper bases;
 
     private boolean warm = true;
     private volatile boolean searched;
@@ -122,6 +125,7 @@ public final class Indexer {
         this.presence = presence;
         Replays replays = new Replays(around);
         ChangeReplays pastChanges = new ChangeReplays(around);
+        this.bases = new BaseKeeper(around);
         this.hosted = new HostedPartitions(around, folderIds -> {
             replays.tidy(folderIds);
             pastChanges.tidy(folderIds);
@@ -212,6 +216,7 @@ public final class Indexer {
                         : hosted.ofShard(read.shard()).replica().changes(read));
         loop.every(TICK, this::tick);
         new RetiredSnapshots(around).start();
+        bases.start();
         network.serve(ReplayMessages.Read.class, replays::read);
     }
 
@@ -271,8 +276,8 @@ public final class Indexer {
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
                 .orElse(warm ? "" : WARMING);
-        List<String> problems = holdings.stream()
-                .flatMap(holding -> holding.problems().stream())
+        List<String> problems = Stream.concat(
+                        holdings.stream().flatMap(holding -> holding.problems().stream()), bases.problems().stream())
                 .limit(MOST_PROBLEMS)
                 .toList();
         presence.report(new Condition(

@@ -14,6 +14,7 @@ import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.backends.StoredTails;
+import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.metadata.move.BucketMove;
@@ -35,8 +36,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class BucketMoveTest {
@@ -360,8 +364,44 @@ class BucketMoveTest {
         shop.call(0).await();
         shop.runMillis(10_000);
         from.setListingLag(Duration.ZERO, Duration.ZERO);
-        SimCluster.Running mover = shop.cluster.attach("mover");
 
+        move(shop, from, to);
+
+        assertThat(to.keys(Snapshot.PREFIX)).isNotEmpty().isEqualTo(from.keys(Snapshot.PREFIX));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anUploadToTheOldBucketIsNotPublishedAfterTheMove(boolean isFirstSnapshot) {
+        Scene shop = new Scene(1, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 1, Duration.ofSeconds(5)), SimCluster.BROKERS);
+        SimBucket to = new SimBucket(shop.world);
+        if (!isFirstSnapshot) {
+            shop.call(0).await();
+            shop.runMillis(10_000);
+        }
+        Wires.Rule cutOff = shop.world
+                .wires()
+                .hold(message -> message.request() instanceof MetadataProtocol.CommitCommand commit
+                        && message.from().equals("indexer-1")
+                        && commit.command() instanceof Command.Put put
+                        && put.writes().containsKey(Snapshot.PREFIX + 0));
+        SimBucket from = shop.cluster.bucket();
+        from.setListingLag(Duration.ofDays(1), Duration.ofDays(1));
+        shop.call(0).await();
+        shop.until("its commit", () -> cutOff.hits() > 0);
+        from.setListingLag(Duration.ZERO, Duration.ZERO);
+        move(shop, from, to);
+
+        cutOff.lift();
+        shop.runMillis(10_000);
+
+        Snapshot published =
+                Snapshot.of(shop.cluster.state(), shop.cluster.state().layout().partitionOf(0));
+        assertThat(Stream.ofNullable(published).map(Snapshot::manifest)).allMatch(to.objects()::containsKey);
+    }
+
+    private static void move(Scene shop, SimBucket from, SimBucket to) {
+        SimCluster.Running mover = shop.cluster.attach("mover");
         shop.world.await(new BucketMove(
                         mover.node(),
                         mover.metadata(),
@@ -370,8 +410,6 @@ class BucketMoveTest {
                         FORMATS,
                         false)
                 .run());
-
-        assertThat(to.keys(Snapshot.PREFIX)).isNotEmpty().isEqualTo(from.keys(Snapshot.PREFIX));
     }
 
     @Test

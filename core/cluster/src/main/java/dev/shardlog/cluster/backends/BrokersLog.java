@@ -52,7 +52,7 @@ public final class BrokersLog implements ReleasedLog {
         this.network = network;
         this.metadata = metadata;
         this.backends = backends;
-        this.room = new SpareRoom(loop, metadata);
+        this.room = new SpareRoom(loop, metadata, LogArchive::isKept);
         this.runs = new SpareRuns(loop, metadata, presence);
         metadata.onChange(() -> archived.observe(metadata.state()));
     }

@@ -11,18 +11,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
-/** Keeps the copy of the brokers' log from filling a bundled store, which snapshots, the metadata's archive and a fallback need too. */
-final class SpareRoom {
+/** Keeps spare copies from filling a bundled store, which snapshots, the metadata's archive and a fallback need too. */
+public final class SpareRoom {
     private static final Duration MEASURE_EVERY = Duration.ofSeconds(10);
     private static final int PART_LEFT = 8;
 
     private List<String> cramped = List.of();
 
-    SpareRoom(Loop loop, Metadata metadata) {
+    public SpareRoom(Loop loop, Metadata metadata, Predicate<ClusterState> makesCopies) {
         loop.every(MEASURE_EVERY, () -> {
             ClusterState state = metadata.state();
-            if (LogArchive.isKept(state) && BundledStore.holds(state, LogArchive.BACKEND)) {
+            if (makesCopies.test(state) && BundledStore.holds(state, LogArchive.BACKEND)) {
                 loop.detach(metadata.conditions().thenAccept(conditions -> cramped = crampedStores(state, conditions)));
             } else {
                 cramped = List.of();
@@ -42,6 +43,10 @@ final class SpareRoom {
                 })
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    public boolean isEnough() {
+        return cramped.isEmpty();
     }
 
     Optional<String> lacking() {

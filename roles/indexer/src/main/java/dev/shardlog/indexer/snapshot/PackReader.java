@@ -19,6 +19,9 @@ public final class PackReader {
     /** Takes the files' bytes in order. */
     public interface Sink {
         void write(IndexFiles.Identity file, byte[] bytes, int offset, int length) throws IOException;
+
+        /** Sees each pack before its files' bytes. */
+        default void begin(String key, byte[] pack) {}
     }
 
     /** A pack that has been asked for, and its room on the heap. */
@@ -121,6 +124,7 @@ public final class PackReader {
     }
 
     private int unpack(String key, byte[] pack) throws IOException {
+        sink.begin(key, pack);
         while (!isDone() && nextKey().equals(key)) {
             readPiece(unread.getFirst(), key, pack);
         }

@@ -16,6 +16,7 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -60,14 +61,10 @@ public record Snapshot(
     public static CompletableFuture<List<String>> objectKeys(ClusterState state, Bucket bucket) {
         Stream<String> current = state.values(PREFIX).values().stream()
                 .map(stored -> Wire.decode(stored.bytes(), Snapshot.class))
-                .filter(snapshot -> !snapshot.damaged)
+                .filter(snapshot -> !snapshot.damaged || snapshot.unreadable)
                 .map(Snapshot::manifest);
         return Futures.all(Stream.concat(current, Bases.of(state).all().stream().map(Base::manifest))
-                        .map(manifest -> bucket.get(manifest)
-                                .thenApply(found -> found.stream()
-                                        .flatMap(bytes -> Stream.concat(
-                                                Stream.of(manifest),
-                                                SnapshotManifest.decode(bytes).packKeys().stream()))))
+                        .map(manifest -> keysOf(manifest, bucket))
                         .toList())
                 .thenApply(keys -> keys.stream()
                         .flatMap(Function.identity())
@@ -76,10 +73,28 @@ public record Snapshot(
                         .toList());
     }
 
-    /** Points the metadata at this snapshot, unless the pointer has changed since that version. */
-    public Command.Put replacing(Partition partition, long version) {
+    /** A damaged manifest must not stop the others' objects from being found. */
+    private static CompletableFuture<Stream<String>> keysOf(String manifest, Bucket bucket) {
+        return Twin.read(bucket, manifest)
+                .thenCompose(twin -> twin.isPresent() ? CompletableFuture.completedFuture(twin) : bucket.get(manifest))
+                .thenApply(found -> found.map(
+                                bytes -> SnapshotManifest.decode(bytes).packKeys())
+                        .orElse(Set.of()))
+                .exceptionally(error -> {
+                    if (!isLost(Failure.of(error))) {
+                        throw Failure.of(error);
+                    }
+                    return Set.of();
+                })
+                .thenApply(packs ->
+                        Stream.concat(Stream.of(manifest), packs.stream()).flatMap(Twin::bothKeys));
+    }
+
+    /** Points the metadata at this snapshot, unless the pointer or {@link SnapshotPointers#MOVES} has left these versions. */
+    public Command.Put replacing(Partition partition, long version, long moves) {
         String key = keyOf(partition);
-        return new Command.Put(Map.of(key, version), Map.of(key, Wire.encode(this)), List.of());
+        return new Command.Put(
+                Map.of(key, version, SnapshotPointers.MOVES, moves), Map.of(key, Wire.encode(this)), List.of());
     }
 
     /** Has the next upload be a whole one, unless this snapshot is no longer the partition's. */
@@ -89,7 +104,9 @@ public record Snapshot(
         if (current != null && !current.damaged && current.manifest.equals(manifest)) {
             Snapshot marked = asDamaged(why);
             LOG.warn("{}: {}", marked.trouble(partition), why.getMessage());
-            around.loop().detach(around.metadata().commit(marked.replacing(partition, versionOf(state, partition))));
+            around.loop()
+                    .detach(around.metadata()
+                            .commit(Command.Put.replacing(state, keyOf(partition), Wire.encode(marked))));
         }
     }
 

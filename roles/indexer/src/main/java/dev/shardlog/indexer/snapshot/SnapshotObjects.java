@@ -31,8 +31,19 @@ public final class SnapshotObjects {
     private final Bucket bucket;
     private final String prefix;
     private final MemoryQueue packRoom;
+    private final boolean prefersTwins;
 
     public SnapshotObjects(IndexerContext around, Partition partition) {
+        this(around, partition, false);
+    }
+
+    /** It reads each object's {@link Twin} first, since only that shows by itself whether it is sound. */
+    public SnapshotObjects(IndexerContext around, Base base) {
+        this(around, new Partition(base.partition(), base.shards(), List.of()), true);
+    }
+
+    private SnapshotObjects(IndexerContext around, Partition partition, boolean prefersTwins) {
+        this.prefersTwins = prefersTwins;
         this.loop = around.loop();
         this.bucket = around.bucket();
         this.prefix = Snapshot.keyOf(partition) + "/";
@@ -59,16 +70,16 @@ public final class SnapshotObjects {
         });
     }
 
-    /** Their manifests and packs, read one base at a time. A base whose manifest is lost has none. */
-    public CompletableFuture<Set<String>> keysOf(List<Base> bases) {
+    /** Their manifests and packs with their twins, read one base at a time. A base whose manifest is lost has none. */
+    public static CompletableFuture<Set<String>> keysOf(IndexerContext around, List<Base> bases) {
         Set<String> keys = new HashSet<>();
         CompletableFuture<?> read = Done.now();
         for (Base base : bases) {
-            read = read.thenCompose(before -> manifestAt(base.manifest())
-                    .thenAccept(manifest -> {
-                        keys.add(base.manifest());
-                        keys.addAll(manifest.packKeys());
-                    })
+            read = read.thenCompose(before -> new SnapshotObjects(around, base)
+                    .manifestAt(base.manifest())
+                    .thenAccept(manifest -> Stream.concat(Stream.of(base.manifest()), manifest.packKeys().stream())
+                            .flatMap(Twin::bothKeys)
+                            .forEach(keys::add))
                     .exceptionally(error -> {
                         if (!Snapshot.isLost(Failure.of(error))) {
                             throw Failure.retryable(Failure.of(error).getMessage());
@@ -80,7 +91,10 @@ public final class SnapshotObjects {
     }
 
     CompletableFuture<byte[]> get(String key) {
-        return read(key, () -> bucket.get(key));
+        CompletableFuture<Optional<byte[]>> twin =
+                prefersTwins ? Twin.read(bucket, key) : CompletableFuture.completedFuture(Optional.empty());
+        return twin.thenCompose(found ->
+                found.map(CompletableFuture::completedFuture).orElseGet(() -> read(key, () -> bucket.get(key))));
     }
 
     /** Reads a byte of each, since a listing may be late. */

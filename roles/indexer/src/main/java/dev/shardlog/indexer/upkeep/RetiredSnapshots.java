@@ -68,18 +68,24 @@ public final class RetiredSnapshots {
                 this::start);
     }
 
+    /** A snapshot can become a base for as long as its pointer stands, so that goes first. */
     private CompletableFuture<?> sweep(ClusterState state, List<String> pointers) {
+        return pointers.isEmpty()
+                ? deleteObjects(state)
+                : around.metadata()
+                        .commit(new Command.Put(Map.of(), Map.of(), pointers))
+                        .thenCompose(this::deleteObjects);
+    }
+
+    private CompletableFuture<?> deleteObjects(ClusterState state) {
         Bucket bucket = around.bucket();
-        CompletableFuture<?> deleted = bucket.listAll(Snapshot.PREFIX, "")
+        return bucket.listAll(Snapshot.PREFIX, "")
                 .thenCompose(items -> Futures.all(items.stream()
                         .map(Bucket.Item::key)
                         .filter(key -> isRetired(key, state.layout()) && !hasBases(key, state))
                         .gather(Gatherers.windowFixed(DELETES_PER_REQUEST))
                         .map(bucket::delete)
                         .toList()));
-        return pointers.isEmpty()
-                ? deleted
-                : deleted.thenCompose(done -> around.metadata().commit(new Command.Put(Map.of(), Map.of(), pointers)));
     }
 
     private static boolean hasBases(String key, ClusterState state) {

@@ -12,6 +12,7 @@ import dev.shardlog.cluster.ElapsedTime;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.indexer.replica.Replica;
 import dev.shardlog.indexer.resources.IndexerContext;
@@ -257,6 +258,7 @@ public final class Snapshots {
     private void upload(Replica replica) {
         uploading = true;
         long replaces = version;
+        long moves = around.metadata().state().versionOf(SnapshotPointers.MOVES);
         Snapshot base = current;
 
         String name = Snapshot.uploadsAfter(partition, replaces)
@@ -268,7 +270,8 @@ public final class Snapshots {
                                         new Upload(around, objects, replica, name, pin, previous),
                                         pin,
                                         replica.store().lineage(),
-                                        replaces))),
+                                        replaces,
+                                        moves))),
                 state -> finish(null),
                 failure -> {
                     if (base != null && failure.kind() == Failure.Kind.GONE) {
@@ -293,7 +296,8 @@ public final class Snapshots {
         });
     }
 
-    private CompletableFuture<ClusterState> publish(Upload upload, IndexStore.Pin pin, String lineage, long replaces) {
+    private CompletableFuture<ClusterState> publish(
+            Upload upload, IndexStore.Pin pin, String lineage, long replaces, long moves) {
         Snapshot next = new Snapshot(
                 around.name(), upload.manifestKey(), pin.positions(), false, false, lineage, pin.documents());
         lastUploadBytes = upload.totalBytes();
@@ -305,16 +309,16 @@ public final class Snapshots {
                 })
                 // One that may yet be published must stay, so no other is begun beside it.
                 .thenCompose(stored -> loop.retry(
-                        COMMIT_PAUSE, () -> true, () -> around.metadata().commit(replacing(next, replaces))));
+                        COMMIT_PAUSE, () -> true, () -> around.metadata().commit(replacing(next, replaces, moves))));
     }
 
     /**
      * Replicas cross a gap from their snapshot, which may have writes that the log has lost. So a restore of a later instant
      * has to start from that one too, and it becomes a base as it is replaced: by the next, or by that of a new partition.
      */
-    private Command.Put replacing(Snapshot next, long replaces) {
+    private Command.Put replacing(Snapshot next, long replaces, long moves) {
         ClusterState state = around.metadata().state();
-        Command.Put plain = next.replacing(partition, replaces);
+        Command.Put plain = next.replacing(partition, replaces, moves);
         if (!Bases.areKept(state)) {
             return plain;
         }
@@ -387,7 +391,7 @@ public final class Snapshots {
     private CompletableFuture<Set<String>> keysInUse(Snapshot kept) {
         List<Base> bases = Bases.decode(Bases.storedOf(around.metadata().state(), partition.id()));
         return objects.manifestOf(kept)
-                .thenCompose(manifest -> objects.keysOf(bases).thenApply(used -> {
+                .thenCompose(manifest -> SnapshotObjects.keysOf(around, bases).thenApply(used -> {
                     used.add(kept.manifest());
                     used.addAll(manifest.packKeys());
                     return used;

@@ -227,11 +227,11 @@ public final class BucketMove {
                 .toList();
     }
 
-    /** Snapshots' pointers get new versions too, so that no upload to the old bucket replaces one. */
+    /** No upload of a snapshot to the old bucket can be published afterwards. */
     private CompletableFuture<Closed> close(List<Label> labels) {
         ClusterState state = requireUnchanged(metadata.state(), labels);
         Map<String, byte[]> writes = idsOf(labels, label -> MOVING + label.id());
-        state.values(SnapshotPointers.PREFIX).forEach((key, pointer) -> writes.put(key, pointer.bytes()));
+        writes.put(SnapshotPointers.MOVES, new byte[0]);
         return commit(state, writes)
                 .exceptionally(error -> {
                     throw Failure.retryable(Failure.of(error).getMessage());
