@@ -24,3 +24,22 @@ Stopping writes 90 s before 0.2.0 stops avoids it, since the files then cover th
 
 **On record.** Each such write is listed by `GET /_log/doubts` (`DoubtLog`), unless a later condition proves it. The list includes true conflicts, which look the same. Rejections could not serve: they go with the log, must rise by position, and raise an alert.
 A request reads all of a shard's entries. What 0.3.0 or 0.4.0 has already replayed is not listed. Test: `anOldWriteWhoseConditionFailsIsInDoubtAfterCleanupAndARebuild`.
+
+## Held until the operator accepts
+
+The list alone let a guess be served as the truth, with green health, unless the operator had read the changelog.
+
+**Fix.** A cluster that comes from 0.4.0 or earlier starts with the setting `doubts=held` (`UpgradeDoubts`). While it lasts, `DoubtHold` refuses a get of a listed document, and searches, scrolls and exports of its index, with a 503 that names the step. Health says the same.
+Other documents and indexes are served, and writes go on, so the operator can send the documents again first. A cluster with no doubts notices nothing.
+
+| Not taken | Why |
+|---|---|
+| Hold the whole upgrade | The doubts are found only by replaying and comparing, in a running cluster |
+| Hold the whole partition | It would stop other tenants |
+| Hold after 0.5.0 too | That release has served and listed the same guesses, and its upgrade must need no operator |
+
+**Tests.** In the indexer's `UpgradeTest`, the two that end in `IsNotServedUntilTheOperatorAccepts`, and `UpgradeDoubtsTest`.
+
+**Cost.** One true conflict in 0.2.0's last 75 s stops an index's searches until an operator acts.
+
+**Still open.** The write stays undone unless the operator sends it again, for the reason under "Left". Conditional writes, partial updates, restores and the feed of changes go by the guess meanwhile.

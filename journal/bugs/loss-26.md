@@ -24,3 +24,5 @@ Two replicas that skipped different changes of one document cannot be joined wit
 **On record.** `GET /_log/doubts` lists each document in which two copies differed. That takes a second scan, of the snapshot, since the replica that deleted a document may be the one that compares.
 The second scan is left out between related files: under a stream of deletes every round would find something, and never end. A document that is deleted and written again during the comparison may be listed needlessly.
 Test: `aDocumentThatOnlyOneReplicaHadIsInDoubtUntilItIsDeleted`.
+
+**Held.** Such a document is not served until the operator accepts the list: see [loss-15](loss-15.md#held-until-the-operator-accepts). Until the replicas have compared their files, each answers from its own, as under 0.2.0.

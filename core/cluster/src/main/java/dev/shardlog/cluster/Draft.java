@@ -39,6 +39,9 @@ public final class Draft {
         this.order = before.order();
         this.plans = before.plans();
         this.history = before.history();
+        if (format != before.format()) {
+            UpgradeDoubts.noteUpgrade(this);
+        }
     }
 
     /** Whether the command comes from a log of 0.2.0 or earlier, and must do exactly what it did in that release. */

@@ -21,14 +21,15 @@ public sealed interface SettingsCommand extends Command {
             @Nullable Boolean thrifty,
             @Nullable Boolean compression,
             @Nullable Boolean archive,
-            @Nullable Long brokerRetentionMillis)
+            @Nullable Long brokerRetentionMillis,
+            @Nullable Boolean doubtsHeld)
             implements SettingsCommand {
         public Configure(
                 @Nullable Integer format,
                 @Nullable Long retentionMillis,
                 @Nullable Integer replicas,
                 @Nullable Integer partitions) {
-            this(format, retentionMillis, replicas, partitions, null, null, null, null, null);
+            this(format, retentionMillis, replicas, partitions, null, null, null, null, null, null);
         }
 
         public Configure(@Nullable Integer format, @Nullable Long retentionMillis) {
@@ -36,11 +37,15 @@ public sealed interface SettingsCommand extends Command {
         }
 
         public static Configure archiving(boolean on) {
-            return new Configure(null, null, null, null, null, null, null, on, null);
+            return new Configure(null, null, null, null, null, null, null, on, null, null);
         }
 
         public static Configure retainingOnBrokers(long millis) {
-            return new Configure(null, null, null, null, null, null, null, null, millis);
+            return new Configure(null, null, null, null, null, null, null, null, millis, null);
+        }
+
+        public static Configure holdingDoubts(boolean held) {
+            return new Configure(null, null, null, null, null, null, null, null, null, held);
         }
 
         @Override
@@ -66,6 +71,9 @@ public sealed interface SettingsCommand extends Command {
             }
             if (brokerRetentionMillis != null) {
                 LogArchive.setBrokerRetention(draft, brokerRetentionMillis);
+            }
+            if (doubtsHeld != null) {
+                UpgradeDoubts.set(draft, doubtsHeld);
             }
             if (replicas != null || partitions != null) {
                 arrange(

@@ -229,6 +229,9 @@ final class HostedPartition {
         if (replica != null && refreshes.isOverdue()) {
             problems.add("searches of partition " + partition.id() + " wait until it has caught up with a refresh");
         }
+        if (replica != null) {
+            replica.rejections().hold().problem().ifPresent(problems::add);
+        }
         if (diskTrouble != null) {
             problems.add("cannot store partition " + partition.id() + ": " + diskTrouble);
         }

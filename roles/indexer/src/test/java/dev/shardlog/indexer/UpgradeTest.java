@@ -2,9 +2,11 @@ package dev.shardlog.indexer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.PrimaryTerms;
@@ -140,6 +142,46 @@ class UpgradeTest {
 
         rig.appendAll(List.of(Write.delete("shop", "id-0")));
         assertThat(doubts(rig)).isEmpty();
+    }
+
+    @Test
+    void aDocumentThatMayHaveBeenDeletedIsNotServedUntilTheOperatorAccepts() throws IOException {
+        Rig rig = upgradedAfterOneSkipped(1, new Write(Op.DELETE, "shop", "id-0", new byte[0], ifSeqNo(1)));
+        rig.commit(SettingsCommand.Configure.holdingDoubts(true));
+
+        assertHeldUntilAccepted(rig);
+    }
+
+    @Test
+    void aDocumentWhoseUpdateMayBeUndoneIsNotServedUntilTheOperatorAccepts() {
+        Rig rig = new Rig(1, 1, 1);
+        rig.commit(SettingsCommand.Configure.holdingDoubts(true));
+        Write sale = new Write(Op.UPSERT, "shop", "id-0", "{}".getBytes(UTF_8), ifSeqNo(0));
+        rig.log.getFirst().add(record(0, "{}"));
+        rig.log.getFirst().add(new LogRecord(1, 0, Write.upsert("shop", "id-0", "{}"), LogRecord.FIRST_RULES));
+        rig.log.getFirst().add(new LogRecord(2, 0, sale, LogRecord.FIRST_RULES));
+        rig.startAll();
+
+        assertHeldUntilAccepted(rig);
+    }
+
+    private static void assertHeldUntilAccepted(Rig rig) {
+        rig.appendAll(List.of(Write.upsert("shop", "sound", "{}"), Write.upsert("other", "id-0", "{}")));
+        rig.world.runFor(Duration.ofSeconds(3));
+
+        assertThat(rig.conditions.get("indexer-1").problems()).anyMatch(line -> line.contains("doubts=accepted"));
+        assertThatThrownBy(() -> rig.document("shop", "id-0")).hasMessageContaining("doubts=accepted");
+        assertThatThrownBy(() -> rig.search("shop", "{}")).hasMessageContaining("doubts=accepted");
+        assertThat(rig.document("shop", "sound")).isNotNull();
+        assertThat(rig.search("other", "{}").at("/hits/hits")).hasSize(1);
+        assertThat(doubts(rig)).hasSize(1);
+
+        rig.commit(SettingsCommand.Configure.holdingDoubts(false));
+        rig.world.runFor(Duration.ofSeconds(1));
+
+        assertThat(rig.document("shop", "id-0")).isNotNull();
+        assertThat(rig.search("shop", "{}").at("/hits/hits")).hasSize(2);
+        assertThat(rig.conditions.get("indexer-1").problems()).isEmpty();
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.cluster.UpgradeDoubts;
 import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.Surveyor;
 import dev.shardlog.gateway.http.ApiCall;
@@ -35,6 +36,7 @@ public final class SettingsEndpoints {
     private static final String COMPRESSION = "compression";
     private static final String ARCHIVE = "archive";
     private static final String BROKER_RETENTION = "broker_retention";
+    private static final String DOUBTS = "doubts";
     private static final int MOST_REPLICAS = 1000;
     private static final Duration LONGEST_RETENTION = Duration.ofDays(36_500);
 
@@ -61,7 +63,8 @@ public final class SettingsEndpoints {
                 OBJECT_LOG,
                 COMPRESSION,
                 ARCHIVE,
-                BROKER_RETENTION);
+                BROKER_RETENTION,
+                DOUBTS);
         Long retentionMillis = millis(body, RETENTION);
         Long brokerRetentionMillis = millis(body, BROKER_RETENTION);
         return surveyor.synced()
@@ -76,7 +79,8 @@ public final class SettingsEndpoints {
                                 flag(body, OBJECT_LOG, "thrifty", "fast"),
                                 flag(body, COMPRESSION, "true", "false"),
                                 flag(body, ARCHIVE, "on", "off"),
-                                brokerRetentionMillis)))
+                                brokerRetentionMillis,
+                                flag(body, DOUBTS, "held", "accepted"))))
                 .thenApply(SettingsEndpoints::reply);
     }
 
@@ -138,6 +142,9 @@ public final class SettingsEndpoints {
             settings.put(CHANGES, Boolean.toString(ChangeFeed.isOn(state)));
             settings.put(REPLICAS, Settings.spellCount(state.settings().replicas()));
             settings.put(PARTITIONS, Settings.spellCount(state.settings().partitions()));
+        }
+        if (UpgradeDoubts.areHeld(state)) {
+            settings.put(DOUBTS, "held");
         }
         int latest = latestFormat(state);
         return Replies.ok(new SettingList(

@@ -17,6 +17,7 @@ import dev.shardlog.runtime.Worker;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -83,7 +84,11 @@ public final class Exports {
     }
 
     public CompletableFuture<ExportMessages.Opened> open(ExportMessages.Open asked, Replica replica) {
-        return replica.scan(asked.target().floors(), asked.scope()).thenApply(scan -> {
+        long[] floors = asked.target().floors();
+        CompletableFuture<Applier.Scan> scanned = replica.onceApplied(floors, () -> List.of(replica))
+                .thenCompose(applied -> DoubtHold.passAll(applied, List.of(asked.scope())))
+                .thenCompose(passed -> replica.scan(floors, asked.scope()));
+        return scanned.thenApply(scan -> {
             Capture capture = new Capture(replica, scan, asked.withDeletions());
             Capture earlier = captures.get(asked.key());
             if (earlier != null) {

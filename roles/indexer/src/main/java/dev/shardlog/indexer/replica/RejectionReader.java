@@ -30,6 +30,7 @@ public final class RejectionReader {
     private final Partition partition;
     private final Replica replica;
     private final Applier applier;
+    private final DoubtHold hold;
     private long total;
     private long countedNs;
     private boolean counting;
@@ -39,7 +40,12 @@ public final class RejectionReader {
         this.partition = partition;
         this.replica = replica;
         this.applier = applier;
+        this.hold = new DoubtHold(around, replica, applier);
         this.countedNs = around.loop().nowNs() - COUNT_PERIOD.toNanos();
+    }
+
+    public DoubtHold hold() {
+        return hold;
     }
 
     /** As of about a second ago. Counting also forgets what the log has left behind. */

@@ -325,11 +325,12 @@ public final class Replica implements LocalCopy {
             around.log().hurry(get.shard());
             applySoon.hurry();
         }
-        return gets.add(slot, get.tail(), get.id(), () -> {
+        CompletableFuture<IndexerMessages.Found> answer = gets.add(slot, get.tail(), get.id(), () -> {
             IndexerMessages.Found found = applier.get(around.metadata().state(), slot, get.index(), get.id());
             guard.requireUndamaged();
             return found.within(get.mostBytes());
         });
+        return rejections.hold().pass(get, answer);
     }
 
     /** The outcomes at these positions of this partition's shards, once they have been applied. */

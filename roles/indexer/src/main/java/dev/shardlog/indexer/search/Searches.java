@@ -12,6 +12,7 @@ import dev.shardlog.index.search.HitsAhead;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.index.syntax.StringSyntax;
+import dev.shardlog.indexer.replica.DoubtHold;
 import dev.shardlog.indexer.replica.FileGuard;
 import dev.shardlog.indexer.replica.Replica;
 import dev.shardlog.indexer.resources.IndexerContext;
@@ -84,7 +85,9 @@ public final class Searches {
 
     public CompletableFuture<PinMessages.Holder> pin(PinMessages.Open asked, List<Replica> replicas) {
         Pin pin = pins.begin(asked.token(), asked.key());
-        return Staleness.reduceTo(asked.maxStalenessMillis(), asked.indexes(), replicas, around.log())
+        return DoubtHold.passAll(replicas, asked.indexes())
+                .thenCompose(
+                        ready -> Staleness.reduceTo(asked.maxStalenessMillis(), asked.indexes(), ready, around.log()))
                 .thenCompose(lagMillis -> {
                     pin.openingLagMillis = Math.max(pin.openingLagMillis, lagMillis);
                     return holdViews(pin, asked, replicas);
@@ -212,6 +215,7 @@ public final class Searches {
                     }
                     // The lag is taken before the views, which can only be newer.
                     return replicas.get()
+                            .thenCompose(ready -> DoubtHold.passAll(ready, scopes))
                             .thenCompose(ready -> Staleness.reduceTo(
                                             asker.maxStalenessMillis(), scopes, ready, around.log())
                                     .thenCompose(lagMillis -> runOnNewest(asker.token(), ready, job, budget)
