@@ -14,4 +14,4 @@
 
 **Tests.** `WholeTextsTest.whatAnIndexHasHeldIsCopiedAndTakesSmallUpdates`. `suchADocumentTakesNoNewTextThatCannotBeIndexed` and `JobFaultsTest.soDoesOneThatTheNewAnalyserCannotIndexWhole` guard the refusals that stay.
 
-**Cost.** An update of such a document analyses it three times. `load` does not compare mappings: an export that is loaded into an index with other analysers may be searchable only in part, which only the indexer's log tells. `_reindex` and `_update_by_query` send ordinary writes, so a whole document of theirs is refused by name.
+**Cost.** An update of such a document analyses it three times. The first comparison of mappings was too loose ([wrong-432](wrong-432.md)). `_reindex` and `_update_by_query` send ordinary writes, so a whole document of theirs is refused by name.

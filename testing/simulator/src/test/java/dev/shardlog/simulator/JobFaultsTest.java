@@ -181,6 +181,25 @@ class JobFaultsTest {
         assertThat(scene.ask("GET /_alias/shop", "").propertyNames()).containsExactly("v1");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'dynamic_templates':[{'all':{'match':'note','mapping':{'type':'text','analyzer':'keyword'}}}]",
+                "'properties':{'note':{'type':'text','analyzer':'keyword'}}",
+                "'properties':{'note':{'type':'text','analyzer':'keyword','index':false,'copy_to':'all'},'all':{'type':'text','analyzer':'keyword'}}"
+            })
+    void soDoesOneThatTheNewMappingBringsToAnAnalyser(String mappings) {
+        JobScene scene = aliased(2);
+        scene.ask(
+                "PUT /v1/_mapping",
+                "{'properties':{'note':{'type':'text','analyzer':'keyword','index':false},'all':{'type':'text','analyzer':'keyword'}}}");
+        scene.ask("PUT /shop/_doc/long", "{'note':'" + "oak ".repeat(10_000) + "'}");
+        scene.ask("PUT /v3", "{'mappings':{" + mappings + "}}");
+        scene.ask("PUT /_log/jobs/v3", "{'reindex':'shop'}");
+
+        assertThat(scene.awaitEnd("v3").toString()).contains("failed", "[v3] rejects the document [long]");
+    }
+
     @Test
     void soDoesOneThatTheNewAnalyserCannotIndexWhole() {
         JobScene scene = aliased(2);

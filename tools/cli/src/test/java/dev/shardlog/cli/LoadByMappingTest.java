@@ -159,6 +159,18 @@ class LoadByMappingTest {
         terminal().succeeds("load lenient " + later);
     }
 
+    @Test
+    void theLimitsOfAnalysisHoldInADryRunAndForAnExportOfAnotherMapping() throws IOException {
+        call("PUT", "/whole", "{'mappings':{'properties':{'title':{'type':'text','analyzer':'keyword'}}}}");
+        Path rows = file("long.jsonl", "{'id':'a','title':'" + "oak ".repeat(10_000) + "'}\n");
+        Path export = dir.resolve("words.jsonl");
+        terminal().succeeds("load words " + rows);
+        terminal().succeeds("export words " + export);
+
+        assertRejectsOnly(1, "whole", rows);
+        assertRejectsOnly(2, "whole", export);
+    }
+
     private static void assertRejectsOnly(int line, String index, Path file) {
         for (String option : List.of(" --dry-run", "")) {
             assertThat(terminal().fails("load " + index + " " + file + option))

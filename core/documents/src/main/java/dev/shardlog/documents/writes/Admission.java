@@ -1,18 +1,15 @@
 package dev.shardlog.documents.writes;
 
-import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which writes the limits of analysis hold for. Earlier rules took documents that cannot be indexed whole, and those must
  * survive being copied and changed.
  */
-public final class Admission {
+final class Admission {
     private final Documents documents;
     private final Mapping mapping;
     private final LogRecord record;
@@ -21,28 +18,6 @@ public final class Admission {
         this.documents = documents;
         this.mapping = mapping;
         this.record = record;
-    }
-
-    /** Whether each field of a copy's index makes the terms that it does in the original's. */
-    public static boolean analysesAlike(Mapping original, Mapping copy) {
-        return original.analysisOf(Field.DYNAMIC_TEXT).equals(copy.analysisOf(Field.DYNAMIC_TEXT))
-                && analysesAlike(original, original.fields(), copy, copy.fields());
-    }
-
-    private static boolean analysesAlike(
-            Mapping original, Map<String, Field> theirs, Mapping copy, Map<String, Field> own) {
-        return own.entrySet().stream().allMatch(entry -> {
-            Field now = entry.getValue();
-            Field was = theirs.get(entry.getKey());
-            return was != null
-                    && was.type() == now.type()
-                    && Objects.equals(
-                            was.options().values().completion(),
-                            now.options().values().completion())
-                    && original.analysisOf(was).equals(copy.analysisOf(now))
-                    && Objects.equals(original.normalizerOf(was), copy.normalizerOf(now))
-                    && analysesAlike(original, was.fields(), copy, now.fields());
-        });
     }
 
     /**

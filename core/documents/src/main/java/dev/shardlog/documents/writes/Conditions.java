@@ -98,7 +98,16 @@ public record Conditions(
 
     /** The same for a job's copy of a document. */
     public static Write copying(Write write, long version, boolean analysedAlike) {
-        return new Conditions(Check.COPIED, version, analysedAlike ? 0 : OTHER_ANALYSIS, 0).on(write);
+        Write copy = carrying(write, Check.COPIED, version);
+        return analysedAlike ? copy : analysedAnew(copy);
+    }
+
+    /** The same write, for an index that may analyse its document otherwise than the one that it comes from. */
+    public static Write analysedAnew(Write write) {
+        Conditions own = decode(write);
+        return own == null || !own.isCarried()
+                ? write
+                : new Conditions(own.check, own.number, OTHER_ANALYSIS, own.flags, null, own.scope).on(write);
     }
 
     /** Whether an index like this one has held the write's document. */

@@ -3,11 +3,11 @@ package dev.shardlog.gateway.jobs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.mapping.Likeness;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
-import dev.shardlog.documents.writes.Admission;
 import dev.shardlog.query.names.IndexClient;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -88,7 +88,7 @@ final class JobRun {
         Mappings mappings = around.documents().access.mappings;
         Mapping source = mappings.find(around.state(), order.source());
         Mapping target = mappings.find(around.state(), order.target());
-        return source != null && target != null && Admission.analysesAlike(source, target);
+        return source != null && target != null && new Likeness(source, target).analysesAlike();
     }
 
     JobRun start() {

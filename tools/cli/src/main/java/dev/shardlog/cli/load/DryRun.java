@@ -6,8 +6,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.documents.mapping.Mapping;
-import dev.shardlog.documents.writes.DocumentWalker;
-import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.documents.writes.Rehearsal;
+import dev.shardlog.index.store.AnalysisLimits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
@@ -29,7 +29,7 @@ record DryRun(Mapping mapping, PrintWriter out) implements Function<List<Write>,
                 continue;
             }
             try {
-                DocumentWalker.check(mapping, write.doc(), LogRecord.LATEST_RULES);
+                Rehearsal.check(mapping, write, AnalysisLimits::check);
             } catch (Failure | JacksonException refused) {
                 rejected.add(new Rejections.Rejection(
                         row,

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a file as far as an interrupted load got, finishes that load's last request, and checks that the index still has its rows. */
 final class EarlierRun {
@@ -24,6 +25,8 @@ final class EarlierRun {
     /** The label that ends the reading. */
     private static final String CAUGHT_UP = "caught-up";
 
+    private static final int MOST_REJECTIONS = 100_000;
+
     private final IndexMapping target;
     private final DryRun judge;
     private final StallWatch stalls = new StallWatch(Loader.PATIENCE, System::nanoTime);
@@ -31,6 +34,8 @@ final class EarlierRun {
 
     /** The batches of the unfinished request wait here until it is whole. */
     private final List<List<Write>> unchecked = new ArrayList<>();
+
+    private @Nullable Set<String> onRecord;
 
     private EarlierRun(NamedProducer producer, IndexMapping target) {
         this.target = target;
@@ -80,7 +85,9 @@ final class EarlierRun {
                 .toList();
         boolean held;
         try {
-            held = target.holdsAll(ids);
+            // A rejected row may have left an older document of its id.
+            onRecord = onRecord != null ? onRecord : target.rejectedIds(MOST_REJECTIONS);
+            held = ids.stream().noneMatch(onRecord::contains) && target.holdsAll(ids);
         } catch (Failure refused) {
             throw refused.isTransient()
                     ? refused
@@ -88,7 +95,7 @@ final class EarlierRun {
                             .as(UNUSABLE);
         }
         if (!held) {
-            throw Failure.conflict("the index lacks rows that the earlier run had sent")
+            throw Failure.conflict("the index may lack rows that the earlier run had sent")
                     .as(UNUSABLE);
         }
     }

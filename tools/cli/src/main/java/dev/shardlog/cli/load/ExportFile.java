@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.Export;
+import dev.shardlog.documents.mapping.Likeness;
+import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
@@ -54,6 +56,7 @@ final class ExportFile implements Rows {
     private final Path path;
     private final DocumentFile file;
     private JsonNode header = Json.object();
+    private boolean analysedAlike = true;
 
     private ExportFile(Path path, DocumentFile file) {
         this.path = path;
@@ -96,6 +99,12 @@ final class ExportFile implements Rows {
 
     JsonNode definition() {
         return header.path("definition");
+    }
+
+    /** Says which index its documents go to. */
+    ExportFile into(Mapping target) {
+        analysedAlike = new Likeness(IndexMapping.mappingOf(definition()), target).analysesAlike();
+        return this;
     }
 
     @Override
@@ -184,7 +193,7 @@ final class ExportFile implements Rows {
     }
 
     /** Returns false for a line that is no document. */
-    private static boolean readDocument(long number, String line, RowSink sink) {
+    private boolean readDocument(long number, String line, RowSink sink) {
         String id = null;
         String source = null;
         long version = -1;
@@ -210,7 +219,7 @@ final class ExportFile implements Rows {
         if (version < 0) {
             sink.document(number, id, source.getBytes(UTF_8));
         } else {
-            sink.exported(number, id, version, source.getBytes(UTF_8));
+            sink.exported(number, id, version, source.getBytes(UTF_8), analysedAlike);
         }
         return true;
     }

@@ -16,8 +16,10 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +139,7 @@ final class IndexMapping {
         }
     }
 
-    private static Mapping mappingOf(JsonNode definition) {
+    static Mapping mappingOf(JsonNode definition) {
         Declaration declared = MappingJson.declareWhole(definition);
         return new Mapping("", 0, declared.fields(), declared.definition());
     }
@@ -163,6 +165,24 @@ final class IndexMapping {
                         .path("docs")
                         .valueStream()
                         .allMatch(document -> document.path("found").asBoolean(false));
+    }
+
+    /** The ids of that index's rejections that are on record. It fails if there are more than {@code most}. */
+    Set<String> rejectedIds(int most) {
+        Set<String> ids = new HashSet<>();
+        String first = "/_log/rejections?limit=1000&index=" + pathToExtend.substring(1);
+        for (String target = first; ; ) {
+            JsonNode page = call("GET", target, "");
+            if (page.path("total").asLong(0) > most) {
+                throw Failure.invalid("the index has rejected over " + most + " writes");
+            }
+            page.path("rejections")
+                    .forEach(rejection -> ids.add(rejection.path("id").asString("")));
+            if (!page.hasNonNull("next")) {
+                return ids;
+            }
+            target = first + "&from=" + HttpApi.escape(page.path("next").asString());
+        }
     }
 
     /** It may be gone already, after an answer that was lost. */

@@ -5,10 +5,8 @@ import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.HttpApi;
-import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
-import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.host.Trust;
 import dev.shardlog.protocol.WriteRules;
@@ -37,6 +35,7 @@ import picocli.CommandLine.Parameters;
 public final class LoadCommand extends CliCommand {
     private static final Duration PROGRESS_GAP = Duration.ofSeconds(1);
 
+    private static final String NO_CLUSTER = "note: no cluster was asked, so the rows are checked as for a new index";
     private static final int FIELDS_SHOWN = 100;
     private static final Set<FieldType> NUMBER_TYPES = Set.of(FieldType.LONG, FieldType.DOUBLE);
     private static final Set<FieldType> WHOLE_TYPES =
@@ -137,7 +136,7 @@ public final class LoadCommand extends CliCommand {
         try (HttpApi api = new HttpApi(cluster.urls(), cluster.token(), cluster.trust())) {
             existing = new IndexMapping(api, index, Duration.ZERO).foresee();
         } catch (Failure | IOException noCluster) {
-            warn("note: no cluster was asked, so the rows are checked as for a new index");
+            warn(NO_CLUSTER);
         }
         LoadPlan plan = LoadPlan.of(untyped, existing);
         show(plan);
@@ -208,9 +207,15 @@ public final class LoadCommand extends CliCommand {
     }
 
     private Loader.Progress rehearse(ExportFile export, PrintWriter out) {
-        Declaration declared = MappingJson.declareWhole(export.definition());
-        Mapping mapping = new Mapping(index, 0, declared.fields(), declared.definition());
-        return new Loader(new DryRun(mapping, out), index, export, new Report(null)).run();
+        Mapping mapping = IndexMapping.mappingOf(export.definition());
+        try (HttpApi api = new HttpApi(cluster.urls(), cluster.token(), cluster.trust())) {
+            IndexMapping existing = new IndexMapping(api, index, Duration.ZERO);
+            existing.fields();
+            mapping = existing.generation().isEmpty() ? mapping : existing.mapping();
+        } catch (Failure | IOException noCluster) {
+            warn(NO_CLUSTER);
+        }
+        return new Loader(new DryRun(mapping, out), index, export.into(mapping), new Report(null)).run();
     }
 
     private Loader.Progress load(ExportFile export, PrintWriter out) throws IOException {
@@ -224,7 +229,7 @@ public final class LoadCommand extends CliCommand {
             } else if (!ApiJson.MAPPER.readTree(export.definition().toString()).equals(mapping.definition())) {
                 warn("note: " + index + " exists, and keeps its mapping and settings, which are not the export's");
             }
-            ResumedLoad.Result result = send(client, mapping, export, beganNs, out);
+            ResumedLoad.Result result = send(client, mapping, export.into(mapping.mapping()), beganNs, out);
             checkAllWereJudged(result.loader());
             return result.done();
         }

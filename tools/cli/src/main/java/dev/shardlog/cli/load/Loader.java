@@ -100,10 +100,10 @@ public final class Loader {
             }
 
             @Override
-            public void exported(long line, String id, long version, byte[] json) {
-                upsert(
-                        line,
-                        Conditions.carrying(Write.of(Op.UPSERT, index, id, json), Conditions.Check.MERGED, version));
+            public void exported(long line, String id, long version, byte[] json, boolean analysedAlike) {
+                Write copy =
+                        Conditions.carrying(Write.of(Op.UPSERT, index, id, json), Conditions.Check.MERGED, version);
+                upsert(line, analysedAlike ? copy : Conditions.analysedAnew(copy));
             }
 
             @Override

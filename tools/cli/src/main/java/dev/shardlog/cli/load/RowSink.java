@@ -5,8 +5,8 @@ public interface RowSink {
     /** A JSON object in UTF-8, with every number as it was written. */
     void document(long line, String id, byte[] json);
 
-    /** A document of an export, with the version that it had. */
-    default void exported(long line, String id, long version, byte[] json) {
+    /** A document of an export, with the version that it had, and whether its new index analyses it as its old one did. */
+    default void exported(long line, String id, long version, byte[] json, boolean analysedAlike) {
         document(line, id, json);
     }
 

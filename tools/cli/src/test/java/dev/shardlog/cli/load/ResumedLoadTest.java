@@ -5,15 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
@@ -105,6 +108,22 @@ class ResumedLoadTest {
                             .path("found")
                             .asBoolean())
                     .isTrue();
+        });
+    }
+
+    @Test
+    void rowsWithARejectionOnRecordAreLoadedAgainThoughTheirIdsExist() throws Exception {
+        Path file = Files.createFile(dir.resolve("rows"));
+        onCluster(client -> {
+            await(client.http().call("PUT", "/shop", "{\"mappings\":{\"dynamic\":\"strict\"}}"));
+            assertThatThrownBy(() -> load(client, file, new OneRow(() -> {}, ResumedLoadTest::interrupt)))
+                    .isInstanceOf(CancellationException.class);
+            await(await(client.takeProducer("other", ProducerOptions.DEFAULT))
+                    .append(1, List.of(Write.upsert("shop", "lamp", "{\"odd\":1}"))));
+
+            assertThat(load(client, file, new OneRow(() -> {}, () -> {})))
+                    .as("rows skipped")
+                    .isZero();
         });
     }
 
