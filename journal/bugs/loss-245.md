@@ -6,10 +6,10 @@
 
 **Cause.** A new backend gave its first label to any bucket.
 
-**Fix.** It refuses a bucket whose `MoveMarks` say that the cluster has left, and no first label is given during a move.
+**Fix.** It refuses a bucket whose `MoveMarks` say that the cluster has left, and no first label is given during a move. An emptied bucket has no marks, so the metadata also keeps the addresses that the cluster has left.
 
-**Not taken.** Requiring one of the cluster's labels there: a backend may have a bucket of its own. So an old bucket that has been emptied, marks included, is like any other that a node's file names.
+**Not taken.** Requiring one of the cluster's labels there: a backend may have a bucket of its own.
 
-**Cost.** One listing at a backend's first start. To use a former bucket for a new backend, empty it first.
+**Cost.** One listing at a backend's first start. No new backend can use a former bucket under its old address.
 
-**Test.** `BucketMoveTest.noBackendStartsInABucketThatIsBeingLeftOrWas`.
+**Test.** `BucketMoveTest.noBackendStartsInABucketThatIsBeingLeftOrWas` and `theMetadataKnowsABucketThatWasLeftUntilTheClusterReturns`.

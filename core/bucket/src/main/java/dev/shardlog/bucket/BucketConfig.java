@@ -63,4 +63,11 @@ public record BucketConfig(
             }
         }
     }
+
+    /** One for each endpoint. */
+    public List<String> addresses() {
+        return endpoints.stream()
+                .map(endpoint -> endpoint.getHost() + ":" + endpoint.getPort() + "/" + name)
+                .toList();
+    }
 }

@@ -276,6 +276,15 @@ public record ClusterState(
         return needed;
     }
 
+    /** As {@link #needed}, without the indexers. */
+    public long consumed(int shard) {
+        return consumers.values().stream()
+                .filter(consumer -> !consumer.indexer())
+                .mapToLong(consumer -> consumer.positions().getOrDefault(shard, Long.MAX_VALUE))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** Whether a consumer has let go of something that a shard's log still has. */
     public boolean hasPassedHead(String consumer, int shard) {
         Subscription hold = consumers.get(consumer);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * new ones.
  *
  * <p>Positions that are found nowhere become a {@link Gap} if an operator has accepted a loss. Otherwise the shard waits for
- * them, unless cleanup may have taken them. Only after such a loss do spare copies count, each where it is longer than what is left.
+ * them, unless cleanup may have taken them. A spare copy counts where it is longer than what is left.
  */
 final class ChainRebuild {
     private static final String ACCEPT = "run 'recover --accept-loss' to go on without";
@@ -69,7 +69,7 @@ final class ChainRebuild {
                         .map(backend -> reader.survey(backend, scope.shard(), mark.firstNewEpoch())
                                 .thenAccept(survey -> add(backend, survey)))
                         .toList())
-                .thenCompose(surveyed -> mark.acceptsLoss() ? addSpares() : Done.now())
+                .thenCompose(surveyed -> addSpares())
                 .thenCompose(surveyed -> {
                     requireBrokers();
                     List<Segment> unknown = stored.values().stream()
@@ -122,6 +122,10 @@ final class ChainRebuild {
     private void addSpare(String backend, Survey.Item spare) {
         if (spare.id().epoch() < mark.firstNewEpoch() && spare.length() > lengthOf(spare.id())) {
             store(backend, spare);
+            if (chain.fate(spare.id()) instanceof Fate.Open) {
+                doubts.putIfAbsent(
+                        spare.id(), "the brokers have less of segment " + spare.id() + " than its copy in the bucket");
+            }
         }
     }
 
@@ -240,14 +244,9 @@ final class ChainRebuild {
 
     /**
      * Backends free what was trimmed in any order, so writes before a hole may be mere remains. But brokers with old disks leave the
-     * same hole. So it becomes a gap, and cleanup decides anew about those writes.
+     * same hole. So the log starts after it only if cleanup was free to take it.
      */
     private List<Segment> afterCleanup(List<Segment> segments) {
-        long oldestWrite = segments.stream()
-                .filter(segment -> segment.reach() > segment.start())
-                .mapToLong(Segment::start)
-                .findFirst()
-                .orElse(Long.MAX_VALUE);
         for (int at = segments.size() - 1; at > 0; at--) {
             Segment before = segments.get(at - 1);
             Segment next = segments.get(at);
@@ -258,10 +257,9 @@ final class ChainRebuild {
                         chain.find(next.id()) == null
                                 ? requireNonNull(recent.get(next.id())).timestamp()
                                 : requireNonNull(before.end()).atMicros());
-                if (hole.from() <= oldestWrite) {
-                    return segments.subList(at, segments.size());
-                }
-                requireIndexed(hole);
+                requirePassed(hole, scope.indexed(), "no snapshot has passed");
+                requirePassed(hole, scope.consumed(), "a consumer has yet to read");
+                return segments.subList(at, segments.size());
             }
         }
         return segments;
@@ -276,11 +274,11 @@ final class ChainRebuild {
                         && found.origin().epoch().start() == hole.to());
     }
 
-    /** Indexers release log only once the archive has a snapshot beyond it. Replicas would skip any other hole without a word. */
-    private void requireIndexed(Gap hole) {
-        if (scope.indexed() < hole.to()) {
-            throw waitFor("positions " + hole.from() + "-" + (hole.to() - 1)
-                    + ", which no backend has, and which no snapshot has passed. Restore them, or " + ACCEPT);
+    /** Cleanup goes by snapshots and consumers' positions that the archive has. */
+    private static void requirePassed(Gap hole, long position, String otherwise) {
+        if (position < hole.to()) {
+            throw waitFor("positions " + hole.from() + "-" + (hole.to() - 1) + ", which no backend has, and which "
+                    + otherwise + ". Restore them, or " + ACCEPT);
         }
     }
 

@@ -10,6 +10,12 @@ import java.util.function.Predicate;
  * @param backends all that the shard may have written to
  * @param isCovered whether their surveys see what was stored in a place. The lost history may have added backends and brokers
  * @param indexed the position from which new replicas read the shard; {@link Long#MAX_VALUE} if it has no indexers
+ * @param consumed the least position of its other consumers; {@link Long#MAX_VALUE} if it has none
  */
 public record RebuildScope(
-        int shard, List<String> backends, Predicate<Destination> isCovered, Duration retention, long indexed) {}
+        int shard,
+        List<String> backends,
+        Predicate<Destination> isCovered,
+        Duration retention,
+        long indexed,
+        long consumed) {}

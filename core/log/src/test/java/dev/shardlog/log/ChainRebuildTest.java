@@ -16,10 +16,12 @@ class ChainRebuildTest extends ShardInMemory {
     private final Chain archived = chain;
     private boolean knowsAllPlaces = true;
     private long indexed = Long.MAX_VALUE;
+    private long consumed = Long.MAX_VALUE;
 
     private void recover(Chain from, boolean acceptsLoss) {
         chain = from.recovering(chain.epoch() + 1000, 1000, acceptsLoss).nextEpoch();
-        RebuildScope scope = new RebuildScope(0, List.of(HERE.backend()), place -> knowsAllPlaces, RETENTION, indexed);
+        RebuildScope scope =
+                new RebuildScope(0, List.of(HERE.backend()), place -> knowsAllPlaces, RETENTION, indexed, consumed);
         resume(world.await(takeover().rebuild(scope)));
     }
 
@@ -108,7 +110,7 @@ class ChainRebuildTest extends ShardInMemory {
     }
 
     @Test
-    void anExpiredHoleCostsNoWriteBeforeItAndWaitsForASnapshot() {
+    void anExpiredHolePassesForCleanupOnlyBehindSnapshotsAndConsumers() {
         writeAndRoll();
         segments.remove(writeAndRoll());
         write();
@@ -116,9 +118,12 @@ class ChainRebuildTest extends ShardInMemory {
         indexed = 1;
         assertThatThrownBy(() -> recover(archived, false)).hasMessageContainingAll("positions 1-1", "no snapshot");
         indexed = 2;
+        consumed = 1;
+        assertThatThrownBy(() -> recover(archived, false)).hasMessageContainingAll("positions 1-1", "a consumer");
+        consumed = 2;
         recover(archived, false);
-        assertThat(chain.head()).isZero();
-        assertThat(chain.gaps()).containsExactly(new Gap(1, 2));
+        assertThat(chain.head()).isEqualTo(2);
+        assertThat(chain.gaps()).isEmpty();
         assertThat(write()).isEqualTo(3);
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
@@ -126,7 +127,7 @@ final class Takeovers {
                                     new Takeover(loop, chain, chains, tuning, events, bytes -> claim(owned, bytes));
                             return chain.isRebuilding()
                                     ? takeover.rebuild(scopeOf(state, owned.number))
-                                    : takeover.run();
+                                    : takeover.run(wasInDoubt && LogArchive.isKept(state) ? LogArchive.BACKEND : null);
                         })
                         .thenCompose(found -> chain.acceptsLoss()
                                 ? completedFuture(found)
@@ -160,7 +161,8 @@ final class Takeovers {
                                 || place.placement().holders().stream()
                                         .allMatch(holder -> state.members().containsKey(holder.name()))),
                 Duration.ofMillis(state.settings().retentionMillis()),
-                SnapshotPointers.leastPositionOf(state, shard));
+                SnapshotPointers.leastPositionOf(state, shard),
+                state.consumed(shard));
     }
 
     /** Many shards that have been stuck for long share a rate of attempts. */
@@ -172,7 +174,10 @@ final class Takeovers {
     private CompletableFuture<Done> askWitnesses(OwnedShard owned, Inheritance found, boolean wasInDoubt) {
         ClusterState state = metadata.state();
         long end = found.end();
-        if (wasInDoubt || Losses.isTailInDoubt(state, owned.number)) {
+        if (!wasInDoubt && Losses.isTailInDoubt(state, owned.number)) {
+            throw Failure.retryable("another look at its end, since two of its brokers have just been declared lost");
+        }
+        if (wasInDoubt) {
             // Every witness of a later write may be gone too.
             found.skip(Gap.AFTER_LOST_BROKERS);
             return sightings.requireNoneFrom(end, owned, state);

@@ -47,12 +47,11 @@ public final class ChainWatch implements Consumer<ClusterState> {
             return;
         }
         int timeline = TimelineJump.timelineOf(state.version());
-        // A recovered consumer may have passed more than the metadata says, so the head that a rebuild finds is
-        // excused.
+        // A recovered indexer may have passed more than the metadata says. No other consumer has.
         long rebuiltHead =
                 timeline == 0 ? 0 : rebuiltHeads.merge(new Rebuilt(timeline, shard), chain.head(), Math::min);
         History.check(
-                chain.head() <= Math.max(rebuiltHead, state.needed(shard)),
+                chain.head() <= Math.min(state.consumed(shard), Math.max(rebuiltHead, state.needed(shard))),
                 "cleanup waits for every consumer",
                 shard,
                 chain.head());

@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Destroys or rewinds the metadata in the middle of other faults, and has an operator recover it. */
@@ -35,6 +37,9 @@ final class Disasters {
             return seed % 7 < 4 ? METADATA : seed % 7 < 6 ? BROKERS : CUT_OFF;
         }
     }
+
+    private static final Pattern DEBT =
+            Pattern.compile("after version ([0-9]+) while the archive could not be written");
 
     private final SimCluster cluster;
     private final World world;
@@ -146,14 +151,25 @@ final class Disasters {
         try {
             recover(stopped, declared);
         } catch (Failure refusal) {
-            if (!ArchiveState.isInDebt(cluster.state())
-                    || !refusal.getMessage().contains("while the archive could not be written")) {
+            if (!isForUnpaidDebt(refusal)) {
                 throw refusal;
             }
             stage.tell("bring back the members' disks, for a debt");
             latest.forEach(stopped::replaceDisk);
             recover(stopped, declared);
         }
+    }
+
+    /** Whether it went as far as the archive does, and that really lacks a debt. */
+    private boolean isForUnpaidDebt(Failure refusal) {
+        Matcher named = DEBT.matcher(refusal.getMessage());
+        if (!named.find()) {
+            return false;
+        }
+        long found = Long.parseLong(named.group(1));
+        return ArchiveState.isInDebt(cluster.state())
+                && ArchiveState.of(cluster.state()).archivedVersion() <= found
+                && found < ArchiveState.debt(cluster.state());
     }
 
     private void restartOnceItNotices(String name) {

@@ -17,11 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the {@link History} of gaps, and checks that each was accepted, and takes nothing that was on objects or in spare packs.
- * A rebuild may also leave one among the remains of a cleanup, so a gap below an earlier head takes nothing.
  */
 final class GapWatch implements Consumer<ClusterState> {
     private final History history;
-    private final Map<Integer, Long> highestHeads = new HashMap<>();
     private final SimBucket bucket;
     private @Nullable ClusterState beforeLoss;
 
@@ -48,7 +46,7 @@ final class GapWatch implements Consumer<ClusterState> {
     public void accept(ClusterState state) {
         for (Shard shard : state.shards()) {
             for (Gap gap : shard.chain().gaps()) {
-                if (history.skip(shard.number(), gap) && gap.to() > highestHeads.getOrDefault(shard.number(), 0L)) {
+                if (history.skip(shard.number(), gap)) {
                     History.check(beforeLoss != null, "a gap was accepted", shard.number(), gap.from());
                     requireNonNull(beforeLoss)
                             .shard(shard.number())
@@ -57,7 +55,6 @@ final class GapWatch implements Consumer<ClusterState> {
                             .forEach(segment -> check(segment, gap));
                 }
             }
-            highestHeads.merge(shard.number(), shard.chain().head(), Math::max);
         }
     }
 

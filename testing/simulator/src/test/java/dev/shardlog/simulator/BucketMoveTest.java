@@ -9,10 +9,12 @@ import dev.shardlog.bucket.Bucket;
 import dev.shardlog.bucket.BucketLabel;
 import dev.shardlog.bucket.MoveMarks;
 import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.indexer.snapshot.Snapshot;
@@ -37,6 +39,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -353,6 +356,28 @@ class BucketMoveTest {
         scene.switchTo("east");
         scene.call(0).await();
         assertThat(scene.verify()).isEqualTo(2);
+    }
+
+    @Test
+    void theMetadataKnowsABucketThatWasLeftUntilTheClusterReturns() {
+        record Named(Bucket bucket, List<String> addresses) implements BucketMove.Folders {
+            @Override
+            public Bucket of(@Nullable String backend) {
+                return bucket;
+            }
+        }
+        Named first = new Named(old.view(operator.node()), List.of("first"));
+        Named second = new Named(fresh.view(operator.node()), List.of("second"));
+        scene.call(0).await();
+        for (List<Named> way : List.of(List.of(first, second), List.of(second, first))) {
+            scene.world.await(
+                    new BucketMove(operator.node(), operator.metadata(), way.getFirst(), way.getLast(), FORMATS, false)
+                            .run());
+            ClusterState state = operator.metadata().state();
+            assertThat(way)
+                    .map(each -> BucketRecord.wasLeft(state, each.addresses()))
+                    .containsExactly(true, false);
+        }
     }
 
     @Test

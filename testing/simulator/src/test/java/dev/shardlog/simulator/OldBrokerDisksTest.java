@@ -12,6 +12,8 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.archive.Archive;
+import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.SettingsCommand;
@@ -21,6 +23,7 @@ import dev.shardlog.log.Gap;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -92,12 +95,17 @@ final class OldBrokerDisksTest {
         stopped.start();
         scene.clients.reconnect();
         scene.runMillis(20_000);
+        if (!acceptsLoss) {
+            assertThat(scene.cluster.condition("writer-1").waitingFor()).contains("positions 1-1", "a consumer");
+            stopped = stopAllBut(scene);
+            assertThat(stopped.recover(ANY_LOSS).losses()).isNotEmpty();
+            start(scene, stopped);
+        }
         assertThat(scene.shard(0).chain().head()).as("the head of the log").isZero();
-        assertThat(scene.shard(0).chain().gaps()).startsWith(new Gap(1, 2)).hasSize(acceptsLoss ? 2 : 1);
+        assertThat(scene.shard(0).chain().gaps()).startsWith(new Gap(1, 2)).hasSize(2);
     }
 
     @Test
-    @KnownBug(id = "loss-206", failsWith = "gaps ahead of the consumer")
     void aRecoveryThatReportsNoLossLeavesNoGapAheadOfAConsumer() {
         Scene scene = withShortRetentionAndAConsumer(OBJECTS);
         Consumer<StoppedCluster> rewind = copyTwoBrokersAndKillTheThird(scene);
@@ -112,6 +120,50 @@ final class OldBrokerDisksTest {
         assertThat(scene.shard(0).chain().gaps())
                 .as("gaps ahead of the consumer")
                 .isEmpty();
+        assertThat(scene.shard(0).chain().head()).isZero();
+        assertThat(scene.verify()).isEqualTo(3);
+    }
+
+    @Test
+    void cleanupWaitsForAConsumersCommitToBeArchivedSoThatARecoveryNeedNot() {
+        Scene scene = heldByAConsumer();
+        SimBucket.Rule stalled = passAllWhileTheArchiveStalls(scene);
+        scene.runMillis(15_000);
+
+        StoppedCluster stopped = losing(scene, Role.METADATA);
+        stalled.lift();
+        stopped.recover(NO_LOSS);
+        start(scene, stopped);
+
+        assertThat(scene.shard(0).chain().head()).isZero();
+        assertThat(scene.verify()).isEqualTo(2);
+    }
+
+    @Test
+    void cleanupDoesNotWaitOutALongOutage() {
+        Scene scene = heldByAConsumer();
+        passAllWhileTheArchiveStalls(scene);
+        scene.runMillis(25_000);
+        assertThat(scene.shard(0).chain().head()).isPositive();
+    }
+
+    private static Scene heldByAConsumer() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 0, Duration.ofSeconds(5)), BROKERS);
+        scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
+        scene.clients.consumer("audit", false);
+        writeAcrossSwitchesAndWait(scene, OBJECTS);
+        return scene;
+    }
+
+    private static SimBucket.Rule passAllWhileTheArchiveStalls(Scene scene) {
+        SimBucket.Rule stalled =
+                scene.cluster.bucket().refuse(call -> call.key().startsWith(Archive.PREFIX));
+        scene.cluster
+                .state()
+                .consumers()
+                .forEach((name, consumer) -> scene.world.await(scene.clients.commit(
+                        new ConsumerCommand.Pass(name, consumer.generation(), new TreeMap<>(Map.of(0, 2L))))));
+        return stalled;
     }
 
     @Test

@@ -8,12 +8,12 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.log.Gap;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.reader.Fetch;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -244,11 +244,29 @@ class TwoBrokersLostTest {
     }
 
     @Test
-    @KnownBug(id = "loss-205", failsWith = "the first position that is given up")
-    void aWriteThatTheBucketHasACopyOfIsNotGivenUp() {
+    void aShardWaitsForTheBucketsCopyUntilTheArchiveIsTurnedOff() {
+        scene.call(0).await();
+        scene.runMillis(3000);
+        scene.cluster.bucket().refuse(call -> call.key().startsWith(Keys.SPARES));
+        scene.cluster.node(first).kill();
+        loseTwoBrokers();
+        scene.runMillis(20_000);
+        assertThat(scene.cluster.condition(scene.owner(0)).waitingFor()).contains("archive=off");
+
+        commit(SettingsCommand.Configure.archiving(false));
+
+        assertThat(scene.call(0).await().position()).isEqualTo(1 + Gap.AFTER_LOST_BROKERS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void aWriteThatTheBucketHasACopyOfIsNotGivenUp(int listingLagSeconds) {
+        SimConsumer reader = scene.clients.consumer("reader", true);
         List.of(0, 1, 2).forEach(write -> scene.call(0).await());
         scene.runMillis(5000);
         List<String> packs = scene.cluster.bucket().keys(Keys.SPARES);
+        Duration lag = Duration.ofSeconds(listingLagSeconds);
+        scene.cluster.bucket().setListingLag(lag, lag);
         Wires.Rule missed = scene.world
                 .wires()
                 .drop(message -> message.to().equals("broker-3")
@@ -264,5 +282,8 @@ class TwoBrokersLostTest {
                 .as("the first position that is given up")
                 .map(Gap::from)
                 .containsExactly(4L);
+        long next = scene.call(0).await().position();
+        reader.follow();
+        scene.until("the reader is past the gap", () -> reader.hasReached(Map.of(0, next + 1)));
     }
 }

@@ -26,6 +26,7 @@ public final class BucketRecord implements Register {
     public static final String PREFIX = "buckets/";
 
     private static final String BACKENDS = BackendSpec.LABELS;
+    private static final String FORMER = "former-buckets/";
 
     private final Metadata metadata;
     private final String key;
@@ -49,6 +50,15 @@ public final class BucketRecord implements Register {
     /** The backend whose label's id has this key, if any. */
     public static @Nullable String backendOf(String key) {
         return key.startsWith(BACKENDS) ? key.substring(BACKENDS.length()) : null;
+    }
+
+    /** The key that says that the cluster has left the bucket at this address. It outlasts the marks in that bucket. */
+    public static String formerKey(String address) {
+        return FORMER + address;
+    }
+
+    public static boolean wasLeft(ClusterState state, List<String> addresses) {
+        return addresses.stream().map(BucketRecord::formerKey).anyMatch(state.values()::containsKey);
     }
 
     /** The segments of which a backend is known to have stored something. */

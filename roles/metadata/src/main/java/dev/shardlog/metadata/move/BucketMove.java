@@ -57,6 +57,11 @@ public final class BucketMove {
     public interface Folders {
         /** A backend's folder, or for null the cluster's, which holds all the others. */
         Bucket of(@Nullable String backend);
+
+        /** How nodes' files name the bucket, if they do. */
+        default List<String> addresses() {
+            return List.of();
+        }
     }
 
     /** Fences a backend's incarnations, and gives the keys of their objects that listings lack, in its folder. */
@@ -165,7 +170,7 @@ public final class BucketMove {
                 .thenCompose(closed -> fence(closed.labels())
                         .thenCompose(done -> isOneBucket ? Done.now() : copyAll(closed.labels()))
                         .thenCompose(done -> mark(closed, isOneBucket))
-                        .thenCompose(done -> relabel(closed.labels(), closed.state()))
+                        .thenCompose(done -> relabel(closed.labels(), closed.state(), isOneBucket))
                         .exceptionally(error -> {
                             throw Failure.unknown(
                                     Failure.of(error).getMessage()
@@ -232,7 +237,7 @@ public final class BucketMove {
         ClusterState state = requireUnchanged(metadata.state(), labels);
         Map<String, byte[]> writes = idsOf(labels, label -> MOVING + label.id());
         writes.put(SnapshotPointers.MOVES, new byte[0]);
-        return commit(state, writes)
+        return commit(state, writes, List.of())
                 .exceptionally(error -> {
                     throw Failure.retryable(Failure.of(error).getMessage());
                 })
@@ -290,12 +295,18 @@ public final class BucketMove {
                 .thenCompose(done -> isOneBucket ? Done.now() : new MoveMarks(loop, source.of(null)).leave(version));
     }
 
-    private CompletableFuture<Done> relabel(List<Label> labels, ClusterState closed) {
+    private CompletableFuture<Done> relabel(List<Label> labels, ClusterState closed, boolean isOneBucket) {
         String id = HexFormat.of().toHexDigits(loop.random().nextLong());
+        Map<String, byte[]> writes = idsOf(labels, label -> id);
+        if (!isOneBucket) {
+            source.addresses().forEach(address -> writes.put(BucketRecord.formerKey(address), new byte[0]));
+        }
+        List<String> removals =
+                target.addresses().stream().map(BucketRecord::formerKey).toList();
         return retry(() -> Futures.all(labels.stream()
                         .map(label -> BucketLabel.store(target.of(label.backend()), id))
                         .toList()))
-                .thenCompose(stored -> commit(closed, idsOf(labels, label -> id)))
+                .thenCompose(stored -> commit(closed, writes, removals))
                 .thenApply(state -> Done.DONE);
     }
 
@@ -306,10 +317,11 @@ public final class BucketMove {
     }
 
     /** Writes values unless one has changed since {@code seen}. So of two moves at once, only the later one finishes. */
-    private CompletableFuture<ClusterState> commit(ClusterState seen, Map<String, byte[]> writes) {
+    private CompletableFuture<ClusterState> commit(
+            ClusterState seen, Map<String, byte[]> writes, List<String> removals) {
         Map<String, Long> versions = new TreeMap<>();
         writes.keySet().forEach(key -> versions.put(key, seen.versionOf(key)));
-        return metadata.commit(new Command.Put(versions, writes, List.of()));
+        return metadata.commit(new Command.Put(versions, writes, removals));
     }
 
     private <T> CompletableFuture<T> retry(Supplier<CompletableFuture<T>> attempt) {

@@ -112,6 +112,11 @@ public final class MoveBucketCommand extends CliCommand {
         }
 
         @Override
+        public List<String> addresses() {
+            return bucket.addresses();
+        }
+
+        @Override
         public void close() {
             opened.values().forEach(S3Bucket::close);
         }

@@ -16,6 +16,7 @@ import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.objectlog.ObjectLog;
 import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.objectlog.spare.SparePacker;
+import java.util.concurrent.CompletableFuture;
 
 /** An object-log service. A third of its heap holds blocks, which leaves room for their copies in transit. */
 final class ObjectLogRole {
@@ -38,7 +39,10 @@ final class ObjectLogRole {
                             ObjectLog.DATA_PREFIX,
                             () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
                             ObjectLog.TRIAL_PERIOD,
-                            host::hasClusterLeftBucket));
+                            () -> BucketRecord.wasLeft(
+                                            metadata.state(), node.bucket().addresses())
+                                    ? CompletableFuture.completedFuture(true)
+                                    : host.hasClusterLeftBucket()));
             RecoverableBucket bucket = new RecoverableBucket(
                     host.loop(),
                     metadata,
