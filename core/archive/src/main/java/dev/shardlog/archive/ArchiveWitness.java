@@ -1,5 +1,8 @@
 package dev.shardlog.archive;
 
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.cluster.ArchiveCommand;
+import dev.shardlog.cluster.ArchiveDoubt;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Eras;
@@ -17,6 +20,7 @@ final class ArchiveWitness {
     private final Metadata metadata;
     private final Archive archive;
     private boolean compared;
+    private boolean settling;
 
     ArchiveWitness(Metadata metadata, Archive archive) {
         this.metadata = metadata;
@@ -37,6 +41,17 @@ final class ArchiveWitness {
                         ? Done.now()
                         : metadata.testify(new Testimony(NAME, end.get())))
                 .thenCombine(requireLatestTimeline(state), (included, latest) -> compared = true);
+    }
+
+    /** Lifts the {@link ArchiveDoubt}, if there is one and the metadata has all that the archive has. It needs no join. */
+    void settleDoubt(Loop loop) {
+        long doubt = ArchiveDoubt.since(metadata.state());
+        if (doubt > 0 && Eras.dispute(metadata.state()) == null && !settling) {
+            settling = true;
+            loop.after(
+                    compare().thenCompose(same -> metadata.commit(new ArchiveCommand.Compared(doubt))),
+                    () -> loop.schedule(loop.timings().heartbeat(), () -> settling = false));
+        }
     }
 
     /** Completes unless a recovery has replaced this state's history. */

@@ -101,6 +101,7 @@ public final class Archiver {
         ClusterState state = metadata.state();
         ArchiveState archived = ArchiveState.of(state);
         succession.observe(state, archived);
+        witness.settleDoubt(loop);
         if (bucket.isRefused()) {
             stored = null; // It may come back without the latest objects.
         }

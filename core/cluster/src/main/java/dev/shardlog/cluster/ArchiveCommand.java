@@ -40,6 +40,26 @@ public sealed interface ArchiveCommand extends Command {
         }
     }
 
+    /** The metadata leader raises the {@link ArchiveDoubt}. */
+    @WireName("DoubtState")
+    record Doubt() implements ArchiveCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            ArchiveDoubt.raise(draft);
+        }
+    }
+
+    /** Lifts the {@link ArchiveDoubt} of this version. */
+    @WireName("ComparedWithArchive")
+    record Compared(long doubt) implements ArchiveCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            if (ArchiveDoubt.since(draft.before) == doubt) {
+                ArchiveDoubt.lift(draft);
+            }
+        }
+    }
+
     /** Records a {@linkplain ArchiveState#debt debt}, unless this version has been archived after all. */
     @WireName("OweArchive")
     record Owe(long version) implements ArchiveCommand {

@@ -66,6 +66,11 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
         return state.versionOf(KEY) > 0 && !state.hasLeft(of(state).claim().node());
     }
 
+    /** Whether a node uses the bucket that holds the archive. */
+    public static boolean isKeptBy(Member node) {
+        return node.role() == Role.INDEXER || (node.role() == Role.OBJECT_LOG && node.backend().equals(LogArchive.BACKEND));
+    }
+
     public boolean covers(long version) {
         return version <= coveredVersion;
     }

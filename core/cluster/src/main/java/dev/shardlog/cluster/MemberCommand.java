@@ -22,6 +22,9 @@ public sealed interface MemberCommand extends Command {
                 throw Failure.conflict("another run of " + member.name() + " joined first");
             }
             Roster.admit(draft, member);
+            if (ServingNodes.serves(member.role())) {
+ ArchiveDoubt.requireNone(draft);
+}
             if (ServingNodes.isAnnounced(member)) {
                 ServingNodes.requireSponsorStays(draft.before, member);
             }
@@ -46,6 +49,7 @@ public sealed interface MemberCommand extends Command {
                 boolean counts = member.role() == Role.BROKER && liveness == Liveness.DOWN && !draft.replaysOldLog();
                 draft.members().put(name, counts ? judged.absentAgain() : judged);
                 Roster.retainIfLost(draft, name);
+                ArchiveDoubt.noteLoss(draft);
                 if (member.role() == Role.BROKER && liveness == Liveness.LOST) {
                     draft.shards().replaceAll(shard -> shard.with(shard.chain().withLostBroker(name)));
                 }

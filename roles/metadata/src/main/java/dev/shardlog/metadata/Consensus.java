@@ -1,5 +1,7 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.ArchiveCommand;
+import dev.shardlog.cluster.ArchiveState;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.Command;
@@ -58,6 +60,8 @@ final class Consensus {
     private final Forwarder forwarder;
     private final Machine machine;
     private final RaftNode node;
+    private final long versionAtGate;
+    private final boolean coldStart;
 
     /** The ledger after the whole log, committed or not, while this member leads in {@link #aheadTerm}. */
     private ReplicatedState ahead = ReplicatedState.EMPTY;
@@ -76,7 +80,10 @@ final class Consensus {
             Feed feed,
             Transfers transfers,
             MetadataTuning tuning,
+            boolean coldStart,
             Runnable differs) {
+        this.versionAtGate = store.image().latest().version();
+        this.coldStart = coldStart;
         this.self = seat.self();
         this.run = runs.own();
         this.store = store;
@@ -212,6 +219,22 @@ final class Consensus {
         if (dispute != null) {
             return failedFuture(Failure.retryable(self + " waits for " + Witnesses.newerDisk(dispute)));
         }
+        if (coldStart && ahead.state().version() <= versionAtGate && ArchiveState.isKept(ahead.state())) {
+            CompletableFuture<Optional<Refusal>> doubted = append(new ArchiveCommand.Doubt(), null);
+            if (doubted.isCompletedExceptionally()) {
+                return doubted;
+            }
+            loop.detach(doubted);
+        }
+        return append(command, stamp);
+    }
+
+    /** Whether the store has made a change since this member's gate. After a cold start, the first is the {@link ArchiveCommand.Doubt}. */
+    boolean isAtWork() {
+        return feed.state().version() > versionAtGate;
+    }
+
+    private CompletableFuture<Optional<Refusal>> append(Command command, @Nullable Stamp stamp) {
         // A run's number is random, and a run leads each term only once.
         long era = run + aheadTerm;
         Decider.Ruling ruling = decider.decide(ahead, era, command, stamp);

@@ -77,6 +77,7 @@ final class Gate {
      * @param run see {@link Runs}
      * @param forgetful whether it knows that it lacks something: its disk is empty or damaged
      * @param had where the log of a damaged disk ended, if that is known
+     * @param atWork whether it has seen the store make a change since its own gate
      * @param expected how many members its state expects, which stands in for a seat that it has not stored yet
      * @param dispute what has proved its disk old. Such a disk counts as empty, since its terms may outrank the right ones
      */
@@ -87,6 +88,7 @@ final class Gate {
             boolean forgetful,
             Image.@Nullable Tip had,
             boolean leads,
+            boolean atWork,
             Image.@Nullable Seat seat,
             int expected,
             @Nullable Testimony dispute) {}
@@ -151,6 +153,7 @@ final class Gate {
                         forgetful,
                         whole == null || dispute != null ? null : whole.tip(),
                         false,
+ false,
                         stored.seat(),
                         storedState.settings().expected(Role.METADATA).size(),
                         dispute));
@@ -165,6 +168,11 @@ final class Gate {
     /** The image to store and to start from. */
     CompletableFuture<Image> passed() {
         return passed;
+    }
+
+    /** Whether no member was at work, so that only disks vouch for the image. */
+    boolean isColdStart() {
+        return answered().noneMatch(member -> standingOf(member).atWork());
     }
 
     Image stored() {

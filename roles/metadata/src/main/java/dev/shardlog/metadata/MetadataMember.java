@@ -1,5 +1,6 @@
 package dev.shardlog.metadata;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.CheckedState;
@@ -213,6 +214,7 @@ public final class MetadataMember {
                     feed,
                     transfers,
                     tuning,
+                    requireNonNull(gate).isColdStart(),
                     this::startAgain);
             List<Address> others =
                     members.stream().filter(member -> !member.equals(self)).toList();
@@ -286,6 +288,7 @@ public final class MetadataMember {
                     false,
                     null,
                     leads(),
+                    running().consensus().isAtWork(),
                     new Image.Seat(members, self),
                     0,
                     null));

@@ -1,5 +1,8 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.log.Chain;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.cluster.MemberCommand;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -128,6 +131,8 @@ final class LaterHistoryTest {
 
     @Test
     void aWriterOfTheOldHistoryLosesItsShards() {
+        long service = stateOf("coordinator-1").members().get("object-log-1").incarnation();
+        world.await(cluster.process("coordinator-1").metadata().commit(new MemberCommand.Judge("object-log-1", service, Liveness.LOST)));
         startOld(LOG_NODES);
         runSeconds(5);
         assertThat(figure("shards")).isOne();
@@ -154,13 +159,12 @@ final class LaterHistoryTest {
 
     /** The only node that knows better is down, and so is the way to the bucket. */
     @Test
-    @KnownBug(id = "loss-25", failsWith = "the shard has opened short")
     void noShardOpensWhenEveryRunningNodeIsAsOldAsTheMetadata() {
+        Chain old = stateOf("coordinator-1").shard(0).chain();
         startOld(LOG_NODES);
         runSeconds(10);
 
-        assertThat(stateOf("writer-1").shard(0).isOpen())
-                .as("the shard has opened short")
-                .isFalse();
+        assertThat(stateOf("writer-1").shard(0).chain()).as("the shard has opened short").isEqualTo(old);
+        assertThat(figure("shards")).isZero();
     }
 }

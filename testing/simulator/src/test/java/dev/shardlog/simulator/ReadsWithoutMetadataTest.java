@@ -200,33 +200,6 @@ class ReadsWithoutMetadataTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-222", failsWith = "a get from an old run")
-    void oldRunsThatAreCutOffTogetherServeNothingStaleBesideNewOnesAtTheirAddresses() {
-        SimNode old = cluster.node("writer-1");
-        Gateway oldGateway = cluster.gateway("writer-1");
-        Supplier<Http.Answer> getFromOld = () -> {
-            CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
-            http.deliver(old, oldGateway, "GET /old/_doc/a", "", Map.of(), answer::complete);
-            return scene.world.await(answer);
-        };
-        scene.world.strand(servers().stream().map(cluster::node).toList());
-        assertThat(getFromOld.get().isOk())
-                .as("reads go on without the metadata")
-                .isTrue();
-        servers().forEach(name -> cluster.start(name, cluster.node(name).disk().copy()));
-        scene.runMillis(30_000);
-        http.await("PUT /old/_doc/a?refresh=true", "{\"n\":3}");
-
-        Http.Answer got = getFromOld.get();
-        if (!got.isTransient()) {
-            got.require(got.isOk(), "a get is answered, or refused for now");
-            assertThat(got.json().at("/_source/n").asInt())
-                    .as("a get from an old run")
-                    .isEqualTo(3);
-        }
-    }
-
-    @Test
     void afterARecoveryAllMayMoveAtOnce() {
         StoppedCluster stopped = ClusterRecoveryTest.losing(scene, Role.METADATA);
         stopped.recover(ClusterRecoveryTest.NO_LOSS);

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.operate;
 
+import dev.shardlog.cluster.ArchiveDoubt;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.client.api.Health;
@@ -165,6 +166,7 @@ final class Diagnosis {
             reasons.add("writes wait until the indexers have caught up, since the recovery may have lost a deletion");
         }
         reasons.addAll(TokenBook.strandedConsumers(state, survey.atMicros()));
+        ArchiveDoubt.reason(state).ifPresent(reasons::add);
         reasons.addAll(archiveTrouble());
         reasons.addAll(exposure());
         List<Integer> away = shardsWhere(this::hasFallenBack);

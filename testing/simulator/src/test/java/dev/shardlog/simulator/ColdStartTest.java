@@ -1,0 +1,140 @@
+package dev.shardlog.simulator;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import java.util.Map;
+import java.util.HashMap;
+import java.time.Duration;
+import dev.shardlog.testkit.World;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.cluster.Seen;
+import dev.shardlog.cluster.Role;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.CompletableFuture;
+/** Every node stops, and starts again on its own disk or on a backup of it. */
+final class ColdStartTest {
+    private final World world = new World(1);
+    private final SimCluster cluster =
+            new SimCluster(world, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 1, Duration.ofDays(1)), SimCluster.BROKERS);
+    private final Http http = new Http(cluster, "shopper");
+    private final Map<String, SimDisk> oldDisks = new HashMap<>();
+    private final Map<String, Seen> oldVersions = new HashMap<>();
+    private final Map<String, byte[]> oldBucket;
+
+    ColdStartTest() {
+        cluster.awaitGreen();
+        http.await("PUT /rows/_doc/1", "{}");
+        runSeconds(3);
+        for (String name : cluster.names()) {
+            oldDisks.put(name, cluster.node(name).disk().copy());
+            oldVersions.put(name, cluster.process(name).metadata().seen());
+        }
+        oldBucket = Map.copyOf(cluster.bucket().objects());
+        http.await("PUT /rows/_doc/2", "{\"price\":1}");
+        runSeconds(3);
+        cluster.names().forEach(name -> cluster.node(name).kill());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60})
+    void aBackupOfEveryDiskTakesNoWriteHoweverLateTheBucketAnswers(int lateSeconds) {
+        SimBucket.Rule outage = cluster.bucket().refuse(call -> true);
+        world.after(Duration.ofSeconds(lateSeconds), outage::lift);
+        startFromBackup();
+
+        assertNoWriteIsTaken(lateSeconds + 10);
+        assertThat(cluster.condition("metadata-1").waitingFor()).contains("a newer disk", "the archive");
+    }
+
+    /** Nothing is left that differs from a power loss at the time of the backup. */
+    @Test
+    @KnownBug(id = "loss-25", failsWith = "a write is taken")
+    void aBackupOfEveryDiskAndOfTheBucketTakesNoWrite() {
+        cluster.bucket().objects().clear();
+        cluster.bucket().objects().putAll(oldBucket);
+        startFromBackup();
+
+        assertNoWriteIsTaken(20);
+    }
+
+    @Test
+    void afterAPowerLossWritesWaitOnlyForTheBucket() {
+        SimBucket.Rule outage = cluster.bucket().refuse(call -> true);
+        cluster.names().forEach(cluster::reboot);
+        assertNoWriteIsTaken(10);
+        assertThat(ask("GET /_cluster/health", "").json().toString()).contains("compared with its archive");
+
+        outage.lift();
+        cluster.awaitGreen();
+        assertThat(write().isOk()).isTrue();
+    }
+
+    @Test
+    void anIndexerAsksTheArchiveIfNoServiceReturns() {
+        cluster.names().stream().filter(name -> !name.equals("object-log-1")).forEach(cluster::reboot);
+        runSeconds(10);
+
+        assertThat(write().isOk()).isTrue();
+    }
+
+    @Test
+    void anOperatorCanGoOnWithoutTheBucket() {
+        cluster.bucket().refuse(call -> true);
+        cluster.names().stream().filter(name -> !name.equals("object-log-1")).forEach(cluster::reboot);
+        assertNoWriteIsTaken(10);
+
+        assertThat(ask("POST /_cluster/nodes/object-log-1/_declare_lost", "").isOk()).isTrue();
+        runSeconds(5);
+        assertThat(cluster.state().shard(0).isOpen()).isTrue();
+        assertThat(cluster.state().members().get("writer-1").up()).isTrue();
+    }
+
+    @Test
+    void membersThatRestartInTurnNeedNoBucket() {
+        cluster.names().forEach(cluster::reboot);
+        runSeconds(5);
+        cluster.awaitGreen();
+        cluster.bucket().refuse(call -> true);
+        for (String name : cluster.names(Role.METADATA, Role.WRITER)) {
+            cluster.reboot(name);
+            runSeconds(5);
+        }
+
+        assertThat(cluster.state().members().get("writer-1").up()).isTrue();
+        assertThat(write().isOk()).isTrue();
+    }
+
+    private void startFromBackup() {
+        for (String name : cluster.names()) {
+            cluster.rewindSeenVersion(name, requireNonNull(oldVersions.get(name)));
+            cluster.start(name, requireNonNull(oldDisks.get(name)));
+        }
+    }
+
+    private void assertNoWriteIsTaken(int seconds) {
+        long endNs = world.nowNs() + Duration.ofSeconds(seconds).toNanos();
+        while (world.nowNs() < endNs) {
+            assertThat(write().isOk()).as("a write is taken").isFalse();
+            assertThat(cluster.condition("writer-1").figures().getOrDefault("released_writes", 0L)).as("a write is taken").isZero();
+            world.runFor(Duration.ofMillis(50));
+        }
+    }
+
+    private Http.Answer write() {
+        return ask("PUT /rows/_doc/3", "{}");
+    }
+
+    private Http.Answer ask(String route, String body) {
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        http.sendTo("writer-1", route, body, null, answer::complete);
+        return world.await(answer);
+    }
+
+    private void runSeconds(int seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+    }
+}
