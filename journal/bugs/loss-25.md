@@ -25,8 +25,31 @@ A node with an old or empty disk could still outrun the others by a heartbeat, s
 
 **Tests.** `LaterHistoryTest` and `OtherHistoryTest`. The tester's case is `aNodeThatStartsLateStopsOldMembersHoweverFarTheyHaveGone`.
 
+## The archive as a witness
+
+If every node that ran was as old as the members, nothing objected before a shard opened. The archive knew better, but was asked beside the takeovers, and not before them.
+
+**Fix.** A member notes at its gate whether any other was at work. If none was, and it leads before the store has made a change, it first commits an `ArchiveDoubt`. That refuses the join of every writer and indexer.
+A service or an indexer compares the archive's end with the state, which needs no join, and lifts the doubt or stops the cluster. The bundled store does not use the metadata, so nothing waits in a circle.
+
+| Option | Why not |
+|---|---|
+| The members read the bucket at their gates | They have no keys to it, and the metadata could not even take `declare-lost` while it is away |
+| Doubt after every gate with no leader | A leader that restarts quickly passes that way too, and a rolling restart would need the bucket |
+| Go on after some seconds without the bucket | A timer would carry safety, and after a restore the bucket is often the last to be reachable |
+| Go on if the bucket refuses the node | A backup can hold keys that have been replaced since |
+
+**Cost.** After a power loss, nothing is written or read until the bucket answers, also on brokers. Three bundled stores answer only once all three run, if need be on an empty disk.
+The same holds for a writer or indexer that restarts after a lone member has, during one outage of the bucket. Nodes that kept running go on. Health says so, and `declare-lost` of the services gives the comparison up.
+With a sound bucket a start takes one listing, a few gets and two commits more; not measured.
+
+`BucketOutageTest` had required writes after a restart of every node without the bucket. No node can tell that from a restored backup whose bucket is late, so the two cannot both hold. It now leaves the members running.
+
+**Tests.** `ColdStartTest`, and `LaterHistoryTest.noShardOpensWhenEveryRunningNodeIsAsOldAsTheMetadata`. That one had asked whether the shard was open, which it is in the old state whatever happens. It now asks for an unchanged chain and a writer with no shard.
+
 ## Left
 
-If every node that runs is as old as the members, enough brokers and a writer among them, nothing objects. That is beyond the one bad disk that is promised.
-They see exactly what they see after a power loss from which the other nodes do not return, and there they must go on. The first node that knows better stops them, but cannot take back their answers.
-`LaterHistoryTest.noShardOpensWhenEveryRunningNodeIsAsOldAsTheMetadata` is expected to fail.
+Every disk and the bucket go back together, as with a backup of a cluster and its bundled stores. Each byte that any node can read is then what a power loss at the time of the backup would have left, and after that the cluster must go on by itself. So no fix is possible.
+`ColdStartTest.aBackupOfEveryDiskAndOfTheBucketTakesNoWrite` is expected to fail. It is the same if nothing was archived after the backup, as in an outage of the bucket.
+
+Three narrower cases raise no doubt, and have no test: a backup from before the archive's first object, one in which every service is declared lost, and one beside a member that kept running while it was cut off since before the backup.

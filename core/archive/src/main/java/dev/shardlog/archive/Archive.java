@@ -8,6 +8,7 @@ import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The archive as the bucket holds it. Numbers are in hexadecimal.
@@ -38,6 +40,9 @@ public final class Archive {
      * @param whole false if the archive went on from it, in objects that are damaged or lost
      */
     public record Reading(ClusterState state, boolean whole) {}
+
+    /** The state that the object of this number leads to. */
+    record Built(long number, ClusterState state) {}
 
     /** The numbers that a timeline's objects may have. */
     private record Range(int timeline, long first, long last) {
@@ -105,9 +110,25 @@ public final class Archive {
 
     /** The point that a timeline has reached, if it has an object of this number or later. */
     CompletableFuture<Optional<Seen>> end(int timeline, long from) {
-        return range(timeline, from)
-                .thenCompose(range -> lastOf(range, true))
-                .thenApply(last -> last.object().map(ArchiveObject::seen));
+        return last(timeline, from).thenApply(last -> last.map(ArchiveObject::seen));
+    }
+
+    /** A timeline's last object, if that has this number or a later one. */
+    CompletableFuture<Optional<ArchiveObject>> last(int timeline, long from) {
+        return range(timeline, from).thenCompose(range -> lastOf(range, true)).thenApply(Last::object);
+    }
+
+    /** It fetches only the objects after {@code earlier}, unless an image has come since. It fails if one is not sound. */
+    CompletableFuture<Built> buildUpTo(int timeline, ArchiveObject end, @Nullable Built earlier) {
+        CompletableFuture<ClusterState> built = earlier != null && earlier.number() >= end.image()
+                ? build(CheckedState.of(earlier.state()), new Range(timeline, earlier.number() + 1, end.number()))
+                : build(CheckedState.UNCREATED, new Range(timeline, end.image(), end.number()));
+        return built.thenApply(state -> {
+            if (state.version() != end.seen().version()) {
+                throw Failure.retryable("the archive lacks an object");
+            }
+            return new Built(end.number(), state);
+        });
     }
 
     /** Deletes all before an image, earlier timelines included, if listings show the readers where to start without it. */

@@ -1,6 +1,5 @@
 package dev.shardlog.archive;
 
-import dev.shardlog.runtime.Loop;
 import dev.shardlog.cluster.ArchiveCommand;
 import dev.shardlog.cluster.ArchiveDoubt;
 import dev.shardlog.cluster.ArchiveState;
@@ -11,6 +10,7 @@ import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.Testimony;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
 
 /** Tells the metadata leader what the archive holds. If that is a later history, the leader stops the cluster. */

@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Eras;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.ProducerName;
+import dev.shardlog.cluster.RestartNotice;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
@@ -76,6 +77,7 @@ public final class Archiver {
         this.worker = loop.worker("archive");
         this.run = presence.incarnation();
         this.claimedNs = loop.nowNs();
+        metadata.readsArchiveBy(new ArchiveEnd(loop, metadata, archive)::find);
         metadata.onChange(this::advance);
         loop.every(TICK, this::advance);
         loop.every(TIMELINE_PERIOD, () -> {
@@ -120,7 +122,7 @@ public final class Archiver {
 
     private @Nullable CompletableFuture<?> nextStep(ClusterState state, ArchiveState archived) {
         Member self = state.members().get(presence.name());
-        if (self == null || !self.up() || self.incarnation() != presence.incarnation() || Eras.dispute(state) != null) {
+        if (self == null || !mayArchive(state, self) || Eras.dispute(state) != null) {
             return null;
         }
         if (!witness.hasCompared()) {
@@ -142,6 +144,13 @@ public final class Archiver {
         return succession.isTurnOf(self, state, claim)
                 ? noting(archive.skip(archived.timeline(), claim.number())).thenCompose(done -> claimAfter(archived))
                 : null;
+    }
+
+    /** An indexer that restarts may need its notice archived before it can join, and no other node may be there to do that. */
+    private boolean mayArchive(ClusterState state, Member self) {
+        return self.incarnation() == presence.incarnation()
+                ? self.up()
+                : !self.up() && RestartNotice.since(state, self) > 0;
     }
 
     /** Whether an answer, the holder of a producer's name, an added broker or a service's first write may be waiting. */

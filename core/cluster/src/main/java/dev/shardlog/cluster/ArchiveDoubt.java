@@ -1,10 +1,11 @@
 package dev.shardlog.cluster;
 
-import java.util.Optional;
-import java.util.List;
-import java.util.Collection;
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Failure;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * Marks a state that may be older than the archive in the bucket. Members that have all restarted cannot rule that out, since their
  * disks and those of the nodes that they heard may have gone back together. No writer or indexer joins until the two are compared.
@@ -29,7 +30,8 @@ public final class ArchiveDoubt {
     }
 
     static void raise(Draft draft) {
-        if (ArchiveState.isKept(draft.before) && !readers(draft.before, draft.before.members().values()).isEmpty()) {
+        if (ArchiveState.isKept(draft.before)
+                && !readers(draft.before, draft.before.members().values()).isEmpty()) {
             draft.values().put(KEY, new Stored(draft.version(), new byte[0]));
         }
     }
@@ -46,16 +48,20 @@ public final class ArchiveDoubt {
 
     /** An operator who gives up every way to the bucket gives up the comparison. */
     static void noteLoss(Draft draft) {
-        if (since(draft.before) > 0 && readers(draft.before, draft.members().values()).isEmpty()) {
+        if (since(draft.before) > 0
+                && readers(draft.before, draft.members().values()).isEmpty()) {
             lift(draft);
         }
     }
 
     /** Those that are not lost of the first bucket's services, or of the indexers if it has none. */
     private static List<String> readers(ClusterState state, Collection<Member> members) {
- List<Member> users = members.stream().filter(node -> ArchiveState.isKeptBy(node) && !state.isLeaving(node.name())).toList();
+        List<Member> users = members.stream()
+                .filter(node -> ArchiveState.isKeptBy(node) && !state.isLeaving(node.name()))
+                .toList();
         boolean hasServices = users.stream().anyMatch(node -> node.role() == Role.OBJECT_LOG);
-        return users.stream().filter(node -> hasServices == (node.role() == Role.OBJECT_LOG))
+        return users.stream()
+                .filter(node -> hasServices == (node.role() == Role.OBJECT_LOG))
                 .filter(node -> node.liveness() != Liveness.LOST)
                 .map(Member::name)
                 .toList();

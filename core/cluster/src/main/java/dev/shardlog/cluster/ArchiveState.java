@@ -68,7 +68,8 @@ public record ArchiveState(int timeline, Claim claim, long image, long archivedV
 
     /** Whether a node uses the bucket that holds the archive. */
     public static boolean isKeptBy(Member node) {
-        return node.role() == Role.INDEXER || (node.role() == Role.OBJECT_LOG && node.backend().equals(LogArchive.BACKEND));
+        return node.role() == Role.INDEXER
+                || (node.role() == Role.OBJECT_LOG && node.backend().equals(LogArchive.BACKEND));
     }
 
     public boolean covers(long version) {

@@ -23,8 +23,8 @@ public sealed interface MemberCommand extends Command {
             }
             Roster.admit(draft, member);
             if (ServingNodes.serves(member.role())) {
- ArchiveDoubt.requireNone(draft);
-}
+                ArchiveDoubt.requireNone(draft);
+            }
             if (ServingNodes.isAnnounced(member)) {
                 ServingNodes.requireSponsorStays(draft.before, member);
             }

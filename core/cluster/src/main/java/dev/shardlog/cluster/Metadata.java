@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** A node's handle on the metadata store. It lives on the node's loop. */
 public interface Metadata {
@@ -87,6 +88,9 @@ public interface Metadata {
     default CompletableFuture<Done> spread(long version) {
         return Done.now();
     }
+
+    /** Lets other nodes ask this one for a version after which the archive in the bucket holds no {@link RestartNotice}. */
+    default void readsArchiveBy(Supplier<CompletableFuture<Long>> end) {}
 
     /** Whether a leader has answered lately. A hint only. */
     boolean reachable();

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * a client can know of, and reads can go by it while the metadata has no majority. {@code testing/model/outage.pml} checks this.
  *
  * <p>That holds only if a node that asks all on its list cannot overlook another. So one that is added, or has a new address, is
- * first <i>announced</i>: it is listed as down. It joins only once a node that has joined before has seen that.
+ * first <i>announced</i>: it is listed as down. It joins only once a node that has joined before has seen that. One that restarts at
+ * its address gives a {@link RestartNotice}.
  */
 public final class ServingNodes {
     /** The incarnations that the latest recovery found. */

@@ -1,9 +1,9 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.ArchiveCommand;
-import dev.shardlog.cluster.ArchiveState;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.cluster.ArchiveCommand;
+import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Eras;
 import dev.shardlog.cluster.Testimony;

@@ -153,7 +153,7 @@ final class Gate {
                         forgetful,
                         whole == null || dispute != null ? null : whole.tip(),
                         false,
- false,
+                        false,
                         stored.seat(),
                         storedState.settings().expected(Role.METADATA).size(),
                         dispute));

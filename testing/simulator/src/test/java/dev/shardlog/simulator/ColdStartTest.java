@@ -1,20 +1,22 @@
 package dev.shardlog.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import java.util.HashMap;
-import java.time.Duration;
-import dev.shardlog.testkit.World;
-import dev.shardlog.testkit.SimDisk;
-import dev.shardlog.testkit.SimBucket;
-import dev.shardlog.testkit.KnownBug;
-import dev.shardlog.cluster.Seen;
-import dev.shardlog.cluster.Role;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Seen;
+import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Every node stops, and starts again on its own disk or on a backup of it. */
 final class ColdStartTest {
     private final World world = new World(1);
@@ -87,7 +89,8 @@ final class ColdStartTest {
         cluster.names().stream().filter(name -> !name.equals("object-log-1")).forEach(cluster::reboot);
         assertNoWriteIsTaken(10);
 
-        assertThat(ask("POST /_cluster/nodes/object-log-1/_declare_lost", "").isOk()).isTrue();
+        assertThat(ask("POST /_cluster/nodes/object-log-1/_declare_lost", "").isOk())
+                .isTrue();
         runSeconds(5);
         assertThat(cluster.state().shard(0).isOpen()).isTrue();
         assertThat(cluster.state().members().get("writer-1").up()).isTrue();
@@ -119,7 +122,9 @@ final class ColdStartTest {
         long endNs = world.nowNs() + Duration.ofSeconds(seconds).toNanos();
         while (world.nowNs() < endNs) {
             assertThat(write().isOk()).as("a write is taken").isFalse();
-            assertThat(cluster.condition("writer-1").figures().getOrDefault("released_writes", 0L)).as("a write is taken").isZero();
+            assertThat(cluster.condition("writer-1").figures().getOrDefault("released_writes", 0L))
+                    .as("a write is taken")
+                    .isZero();
             world.runFor(Duration.ofMillis(50));
         }
     }

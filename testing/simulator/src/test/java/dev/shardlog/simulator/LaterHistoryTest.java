@@ -1,17 +1,16 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.log.Chain;
-import dev.shardlog.loglet.Registry.Liveness;
-import dev.shardlog.cluster.MemberCommand;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Seen;
 import dev.shardlog.cluster.Shard;
-import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.log.Chain;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
@@ -132,7 +131,9 @@ final class LaterHistoryTest {
     @Test
     void aWriterOfTheOldHistoryLosesItsShards() {
         long service = stateOf("coordinator-1").members().get("object-log-1").incarnation();
-        world.await(cluster.process("coordinator-1").metadata().commit(new MemberCommand.Judge("object-log-1", service, Liveness.LOST)));
+        world.await(cluster.process("coordinator-1")
+                .metadata()
+                .commit(new MemberCommand.Judge("object-log-1", service, Liveness.LOST)));
         startOld(LOG_NODES);
         runSeconds(5);
         assertThat(figure("shards")).isOne();
@@ -164,7 +165,9 @@ final class LaterHistoryTest {
         startOld(LOG_NODES);
         runSeconds(10);
 
-        assertThat(stateOf("writer-1").shard(0).chain()).as("the shard has opened short").isEqualTo(old);
+        assertThat(stateOf("writer-1").shard(0).chain())
+                .as("the shard has opened short")
+                .isEqualTo(old);
         assertThat(figure("shards")).isZero();
     }
 }

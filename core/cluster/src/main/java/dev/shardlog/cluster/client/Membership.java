@@ -1,8 +1,11 @@
 package dev.shardlog.cluster.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.RestartNotice;
 import dev.shardlog.cluster.Roster;
 import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.feed.MetadataProtocol.NodeHeartbeat;
@@ -42,6 +45,9 @@ public final class Membership implements Presence {
     private boolean wasReplaced;
     /** The run that has taken this node's name for the second time. It keeps the name while it is up. */
     private long namesakeRun;
+
+    /** The version of the latest notice that a namesake has given this process. */
+    private long noticed;
 
     private String refusal = "";
     private Consumer<Failure> barred = removed -> {};
@@ -110,6 +116,7 @@ public final class Membership implements Presence {
             hasJoined = true;
             metadata.noteJoined(self);
             refusal = "";
+            outlast(RestartNotice.since(metadata.state(), known));
         } else if (mine || listed) {
             // An incarnation that was given up on never returns, because others have acted on its end.
             LOG.warn("{} was {}, and joins as a new run", name(), mine ? "declared lost" : "replaced by a namesake");
@@ -140,8 +147,35 @@ public final class Membership implements Presence {
                     .thenCompose(this::join);
         }
         Member run = self;
-        return (known != null && ServingNodes.isAnnounced(known) ? metadata.findSponsor(synced) : Done.now())
-                .thenCompose(sponsored -> metadata.commit(new MemberCommand.Join(run, replaces)));
+        return (known == null ? Done.now() : makeKnown(synced, known))
+                .thenCompose(seen -> metadata.commit(new MemberCommand.Join(run, replaces)));
+    }
+
+    /** Completes once no node that reads without the metadata can overlook the run that replaces {@code known}. */
+    private CompletableFuture<Done> makeKnown(ClusterState state, Member known) {
+        if (ServingNodes.isAnnounced(known)) {
+            return metadata.findSponsor(state);
+        }
+        if (!ServingNodes.standIn(state) || !ServingNodes.serves(known.role())) {
+            return Done.now();
+        }
+        return (RestartNotice.since(state, known) > 0
+                        ? completedFuture(state)
+                        : metadata.commit(RestartNotice.of(state, known)))
+                .thenCompose(noted -> metadata.findWitnesses(noted, RestartNotice.since(noted, known)));
+    }
+
+    /** A namesake that has given notice and never joins would otherwise end reads without the metadata for good. */
+    private void outlast(long notice) {
+        if (notice > noticed) {
+            noticed = notice;
+            long run = incarnation();
+            loop.schedule(loop.timings().settling(), () -> {
+                if (incarnation() == run) {
+                    renew();
+                }
+            });
+        }
     }
 
     private void tell(Failure failure) {

@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -208,6 +209,16 @@ public final class MetadataClient implements Metadata {
     /** See {@link ServingNodes}. */
     CompletableFuture<Done> findSponsor(ClusterState announcing) {
         return peers.findSponsor(announcing);
+    }
+
+    /** See {@link dev.shardlog.cluster.RestartNotice}. */
+    CompletableFuture<Done> findWitnesses(ClusterState state, long notice) {
+        return peers.findWitnesses(state, notice);
+    }
+
+    @Override
+    public void readsArchiveBy(Supplier<CompletableFuture<Long>> end) {
+        network.serve(MetadataProtocol.AskArchive.class, asked -> end.get().thenApply(MetadataProtocol.Notices::new));
     }
 
     void noteJoined(Member run) {

@@ -97,12 +97,26 @@ public final class MetadataProtocol {
     public record RelayCommands(long since) implements Request<Delta> {}
 
     /**
-     * To one of the {@link dev.shardlog.cluster.ServingNodes}, which answers only if it has joined since it started.
+     * To one of the {@link dev.shardlog.cluster.ServingNodes} or a broker, which answers only if it has joined since it started.
      *
      * @param awaited a version that it should wait a moment for
      */
     @WireName("metadata.ask-seen")
-    public record AskSeen(String name, long awaited) implements Request<Seen> {}
+    public record AskSeen(String name, long awaited) implements Request<SeenBy> {}
+
+    /** @param incarnation the latest under which the process has joined */
+    public record SeenBy(long incarnation, Seen seen) {}
+
+    /** To a broker, which answers only if it has joined since it started. */
+    @WireName("metadata.ask-notices")
+    public record AskNotices(String name) implements Request<Notices> {}
+
+    /** To a node that keeps the archive, about all that was archived before the call. */
+    @WireName("metadata.ask-archived-notices")
+    public record AskArchive() implements Request<Notices> {}
+
+    /** No {@link dev.shardlog.cluster.RestartNotice} after this version is known. */
+    public record Notices(long upTo) {}
 
     /** To a writer or an indexer. The answer is the version that its gateway would give a request now. */
     @WireName("metadata.ask-dating")

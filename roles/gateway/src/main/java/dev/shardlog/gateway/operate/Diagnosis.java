@@ -1,6 +1,5 @@
 package dev.shardlog.gateway.operate;
 
-import dev.shardlog.cluster.ArchiveDoubt;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.client.api.Health;
@@ -8,10 +7,12 @@ import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.Status.NodeView;
 import dev.shardlog.client.api.Switching;
 import dev.shardlog.cluster.AddedBrokers;
+import dev.shardlog.cluster.ArchiveDoubt;
 import dev.shardlog.cluster.ArchiveState;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.RestartNotice;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.ServingNodes;
 import dev.shardlog.cluster.Shard;
@@ -139,7 +140,7 @@ final class Diagnosis {
             reasons.add(
                     survey.confirmed()
                             ? "no replica answers queries for " + describe(unsearchable)
-                            : "no search is answered without the metadata store, unless it gives max_staleness: some writer or indexer is away or has restarted");
+                            : "no search is answered without the metadata store, unless it gives max_staleness: some writer or indexer is away or has restarted, or most brokers or the bucket are away");
         }
         boolean red = !reasons.isEmpty();
         if (!survey.confirmed() || survey.conditions() == null) {
@@ -161,6 +162,12 @@ final class Diagnosis {
                                 ServingNodes.sponsors(state).stream()
                                         .map(Member::name)
                                         .toList())));
+        state.members().values().stream()
+                .filter(member -> RestartNotice.since(state, member) > 0 && !state.hasLeft(member.name()))
+                .forEach(
+                        member -> reasons.add(
+                                member.name()
+                                        + " has restarted, and joins once another writer or indexer, most brokers or the archive know that"));
         reasons.addAll(Losses.of(state));
         if (RecoveredNames.holdWrites(state)) {
             reasons.add("writes wait until the indexers have caught up, since the recovery may have lost a deletion");
