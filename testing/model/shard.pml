@@ -189,7 +189,7 @@ proctype Owner(byte me) {
            sent[current] = flushed;
            if :: BRIDGING -> sent[next] = flushed :: else fi;
        }
-    :: d_step { /* Acknowledge. */
+    :: d_step { /* Tell the witnesses, and acknowledge. They only delay this, and witness.pml has them. */
            current != NONE && released < DURABLE;
            assert(acknowledgedBy[released] == NONE);
            acknowledgedBy[released] = me;

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,9 @@ final class WitnessRounds {
     /** The nodes whose last note failed or took too long, with the time when they were last told. */
     private final Map<String, Long> silent = new HashMap<>();
 
+    /** When each node was sent the first note since it last answered in time. */
+    private final Map<String, Long> owing = new HashMap<>();
+
     /** Those that ended the last round for which the usual witnesses were late. They are told at once. */
     private Set<String> standIns = Set.of();
 
@@ -68,10 +72,23 @@ final class WitnessRounds {
     private void begin() {
         if (!underWay && !durable.isEmpty()) {
             underWay = true;
+            // What was found before a lull says nothing of how a node is now.
+            Predicate<Long> isOld = ns -> loop.hasBeenAwake(ns, loop.timings().backendSilence());
+            silent.values().removeIf(isOld);
+            owing.values().removeIf(isOld);
+            findSilent();
             Round round = new Round(new LinkedHashMap<>(durable));
             durable.clear();
             round.start();
         }
+    }
+
+    private void findSilent() {
+        owing.forEach((name, sinceNs) -> {
+            if (loop.hasBeenAwake(sinceNs, loop.timings().witnessSilence())) {
+                silent.putIfAbsent(name, sinceNs);
+            }
+        });
     }
 
     private boolean isUsual(Member node) {
@@ -87,7 +104,7 @@ final class WitnessRounds {
         private final byte[] ends;
         private final List<Member> nodes = Witness.allIn(metadata.state());
         private final long beganNs = loop.awakeNs();
-        private final Map<String, Long> toldNs = new HashMap<>();
+        private final Set<String> told = new HashSet<>();
         private final Set<String> synced = new HashSet<>();
         private Loop.@Nullable Timer timer;
         private boolean over;
@@ -115,7 +132,8 @@ final class WitnessRounds {
         private void tell(Member node) {
             String name = node.name();
             long sentNs = loop.awakeNs();
-            toldNs.put(name, sentNs);
+            told.add(name);
+            owing.putIfAbsent(name, sentNs);
             silent.replace(name, sentNs);
             CompletableFuture<Done> noted = name.equals(self)
                     ? own.note(ends)
@@ -129,6 +147,7 @@ final class WitnessRounds {
                         synced.add(name);
                         if (!loop.hasBeenAwake(sentNs, loop.timings().witnessSilence())) {
                             silent.remove(name);
+                            owing.remove(name);
                         }
                         judge();
                     },
@@ -144,19 +163,14 @@ final class WitnessRounds {
         /** Tells more nodes, and the silent ones again, since a note may have been lost. */
         private void recruit() {
             timer = loop.schedule(loop.timings().witnessHedge(), this::recruit);
-            toldNs.forEach((name, sentNs) -> {
-                if (!synced.contains(name)
-                        && loop.hasBeenAwake(sentNs, loop.timings().witnessSilence())) {
-                    silent.putIfAbsent(name, sentNs);
-                }
-            });
+            findSilent();
             nodes.stream()
                     .filter(node -> !synced.contains(node.name()))
-                    .filter(node -> isSilent(node) ? isDueAgain(node) : !toldNs.containsKey(node.name()))
+                    .filter(node -> isSilent(node) ? isDueAgain(node) : !told.contains(node.name()))
                     .sorted(Comparator.comparingLong((Member node) -> silent.getOrDefault(node.name(), Long.MIN_VALUE))
                             .thenComparing(node -> !node.up())
                             .thenComparing(Member::role))
-                    .limit(Math.max(RECRUITS_AT_ONCE, toldNs.size() / 2))
+                    .limit(Math.max(RECRUITS_AT_ONCE, told.size() / 2))
                     .toList()
                     .forEach(this::tell);
             judge();

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ModelTest {
     private static final Path MODEL = Path.of("../model/shard.pml").toAbsolutePath();
     private static final Path OUTAGE = MODEL.resolveSibling("outage.pml");
+    private static final Path WITNESS = MODEL.resolveSibling("witness.pml");
 
     /** The sizes that are searched in full. */
     enum Bounds {
@@ -113,6 +114,19 @@ class ModelTest {
             })
     void aReadWithoutTheMetadataNeedsEachGuard(String definition) throws Exception {
         assertThat(search(OUTAGE, definition, "-O0")).contains("assertion violated");
+    }
+
+    @Test
+    void aTakeoverWaitsForLostWritesAndForNoOthers() throws Exception {
+        assertThat(search(WITNESS, "ALL_GUARDS", "-O2"))
+                .contains("errors: 0")
+                .doesNotContain("Search not completed", "too small");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WITHOUT_COPIES_FIRST", "WITHOUT_SYNC", "WITHOUT_SECOND_WITNESS"})
+    void witnessesNeedEachGuard(String definition) throws Exception {
+        assertThat(search(WITNESS, definition, "-O0")).contains("assertion violated");
     }
 
     private String search(String definitions, String optimisation) throws IOException, InterruptedException {

@@ -4,12 +4,16 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.log.Gap;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.recovery.Declarations;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -111,6 +115,74 @@ class WitnessTest {
         rig.stop().start();
 
         rig.assertWaitsFor("writer-1 " + NOTED);
+    }
+
+    /** The nodes that run hold just what they would had the write never been sent, and a dead writer's shards must move. */
+    @Test
+    @KnownBug(id = "loss-20", failsWith = "the shard has opened short")
+    void aShardWaitsWhileTheOnlyWitnessStaysDown() {
+        Rig rig = new Rig(BROKERS, 3);
+        rig.kill(rig.cluster.names(Role.METADATA, Role.COORDINATOR, Role.OBJECT_LOG));
+        rig.writeAndLoseEveryCopy();
+        rig.cluster.keepOff(List.of("writer-1"));
+        rig.stop().start();
+        rig.cluster.add(Role.WRITER);
+
+        rig.assertWaitsFor("writer-1");
+    }
+
+    @Test
+    void aSilentWitnessIsNotSentEveryNote() {
+        Rig rig = new Rig(BROKERS, 3);
+        Wires.Rule silent = rig.scene
+                .world
+                .wires()
+                .drop(message -> message.request() instanceof Witness.Note
+                        && message.to().equals("metadata-3"));
+        ProducerId producer = ProducerId.issue(rig.scene.app);
+        for (int sequence = 1; sequence <= 600; sequence++) {
+            rig.scene.new Call(producer, sequence, 0).await();
+        }
+        assertThat(silent.hits()).isLessThan(200);
+    }
+
+    @Test
+    void witnessesThatWereSilentLongAgoAreWaitedForAgain() {
+        Rig rig = new Rig(BROKERS, 3);
+        Wires.Rule outage = rig.scene.world.wires().drop(message -> message.request() instanceof Witness.Note);
+        rig.scene.call(0).await();
+        rig.scene.runMillis(20_000);
+
+        CompletableFuture<?> sent = rig.scene.call(0).send();
+        rig.scene.runMillis(50);
+        assertThat(sent).isNotDone();
+        outage.lift();
+        rig.scene.world.await(sent);
+    }
+
+    @Test
+    void declaringTheBrokersLostEndsTheWait() {
+        Rig rig = new Rig(OBJECTS, 3);
+        rig.scene.switchTo(BROKERS);
+        rig.scene.runMillis(1000);
+        Map<String, SimDisk> old = new TreeMap<>();
+        List.of("broker-1", "broker-2")
+                .forEach(name -> old.put(name, rig.cluster.node(name).disk().copy()));
+        Wires.Rule missed = rig.scene.world.wires().drop(rig.scene.between("writer-1", "broker-3", false));
+        rig.scene.call(0).await();
+        rig.kill(List.of("writer-1", "broker-1", "broker-2"));
+        missed.lift();
+        old.forEach(rig.cluster::start);
+        rig.cluster.reboot("writer-1");
+        rig.assertWaitsFor(NOTED);
+
+        for (String name : old.keySet()) {
+            rig.cluster.node(name).kill();
+            long run = rig.cluster.state().members().get(name).incarnation();
+            rig.scene.world.await(rig.scene.clients.commit(new MemberCommand.Judge(name, run, Liveness.LOST)));
+            rig.cluster.add(Role.BROKER);
+        }
+        assertThat(rig.scene.call(0).await().position()).isEqualTo(1 + Gap.AFTER_LOST_BROKERS);
     }
 
     @Test

@@ -46,8 +46,13 @@ public final class WitnessFiles {
     /** Call it first. A process that was killed may have left the newer file unsynced, and the older one is about to be overwritten. */
     DurableEnds load() throws IOException {
         for (String name : NAMES.stream().filter(disk.names()::contains).toList()) {
-            try (Disk.File file = disk.open(name)) {
-                file.sync();
+            if (read(disk, name).length == 0) {
+                // A write to part of an unreadable sector would fail.
+                disk.delete(name);
+            } else {
+                try (Disk.File file = disk.open(name)) {
+                    file.sync();
+                }
             }
             disk.syncFolder();
         }

@@ -44,6 +44,18 @@ class WitnessFilesTest {
     }
 
     @Test
+    void anUnreadableFileIsMadeAnew() throws IOException {
+        SimDisk disk = new SimDisk(new SplittableRandom(1));
+        WitnessFiles files = loaded(disk);
+        files.store(allAt(1));
+        files.store(allAt(2));
+        disk.makeUnreadable(WitnessFiles.NAMES.getFirst(), 0);
+
+        loaded(disk);
+        assertThat(disk.list()).containsExactly(WitnessFiles.NAMES.getLast());
+    }
+
+    @Test
     void damageNeverMakesAWitnessKnowMore() throws IOException {
         SimDisk disk = new SimDisk(new SplittableRandom(1));
         WitnessFiles files = loaded(disk);
