@@ -19,6 +19,8 @@
 Let the power fail just after the acknowledgement. A writer keeps nothing on disk, and commits nothing for a write, so every disk in the cluster is then the same in both runs. The second has no sound copy, and must wait
 rather than give the position again. So the first waits too. Only a record of each write outside its brokers could part them, and even that could not undo the wait for a write that was recorded and not yet answered.
 
+Since 0.6.0 [witnesses](../witnesses.md) keep such a record, so the two runs do differ on their disks. Nothing uses that here yet. A missing note proves nothing unless every node answers, and a lone witness may have an old disk too.
+
 Correcting the bit from its CRC-32C was rejected: other damage to a block of 1 MiB would pass for a single bit once in 500 times, and be served.
 
 Health now names the way out, which takes the operator's knowledge that no disk was restored. Where two disks have really failed around a hole, there is none but a disk that has the block; `declare-lost` of one broker must lose nothing.

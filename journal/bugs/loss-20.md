@@ -1,6 +1,6 @@
 # loss-20: a position is given again after two bad disks and a power loss
 
-**Fixed for damage of every kind. For an old disk, a writer's last second stays open.** A tester's lead (a model's), shown in the simulator and not on real processes.
+**Fixed while one witness can be heard. [The rest](#left) has no fix.** A tester's lead (a model's), first shown in the simulator.
 
 **How it showed.** Only two brokers had a shard's last acknowledged block. They lost power within a second, before their receipts were synced. One copy rotted, and the other's disk was lost.
 The write had no sound copy, so the shard should have waited. It opened short instead.
@@ -45,10 +45,23 @@ It always heeds the recorded tails, because a broker can answer a seal before th
 
 **Cost.** Up to four commits a second while shards take writes on brokers, of 20 bytes for each open segment, as on objects. The effect on speed was not measured.
 
+## The last second
+
+**How it showed.** On real processes: kill the metadata, write, kill everything, and start the brokers on older copies. The next write got the same position.
+
+**Cause.** Nothing but the copies was synced before the acknowledgement.
+
+**Fix.** [Witnesses](../witnesses.md) sync the position first. That entry has the options and the cost. The same run now waits, also with the writer's disk emptied, and goes on after a gap once the loss is accepted.
+
+**Tests.** `LostBrokerTailTest.noPositionOfTheLastSecondIsGivenAgainAfterAnOldAndAnEmptyDisk`, which was expected to fail, and `WitnessTest`.
+
 ## Left
 
-Both disks are old or lost, nobody has seen the write, and its writer stopped before the members had word of it. Everything is then as it would be had the write never been sent.
-`noPositionOfTheLastSecondIsGivenAgainAfterAnOldAndAnEmptyDisk` is expected to fail.
+Every copy is gone without a trace, and so is every witness. Two tests are expected to fail.
 
-The metadata's word can be lost too, if its disks are lost while the archive is behind ([loss-54](loss-54.md)). Other nodes note that word within another second. If none has, or `recover` sees none of those disks,
-the bucket and the brokers hold just what they would had the brokers been down. `aFallbackKeepsItsPositionsWhenEveryWitnessIsGoneAndNoLossWasAccepted` is expected to fail. With `--accept-loss` no position is given again.
+| Every witness | Test | Why no fix exists |
+|---|---|---|
+| Has lost its disk | `OldBrokerDisksTest.aFallbackKeepsItsPositionsWhenEveryWitnessIsGoneAndNoLossWasAccepted` | Every node that ran during the write has an empty or old disk, and the bucket was out. All that is left equals a run in which those brokers were down and the write was never sent. `recover` must open that one with no gap |
+| Stays down during the takeover | `WitnessTest.aShardWaitsWhileTheOnlyWitnessStaysDown` | The nodes that answer equal a run in which the write was never sent and the writer's machine is gone for good. That shard must move with no operator. More witnesses cannot be demanded, since writes go on with only a writer and two brokers |
+
+With the metadata running, the witnesses are the writer and most members, or two other nodes if one of those is slow. With `--accept-loss` after lost metadata no position is given again.

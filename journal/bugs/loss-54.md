@@ -9,6 +9,7 @@
 **Fix.** We had argued that such a copy cannot be told from the disk of a broker that was down. That is true of the copy alone, but every other node had seen the metadata that was lost.
 
 - Each node notes once a second how far each shard's log reaches, by the chains and the writers' recorded tails (`SeenEnds`). `recover` puts the furthest into its first state, and a rebuild that finds less waits for the disks, or for `--accept-loss`.
+- Since 0.6.0 `recover` also reads what [witnesses](../witnesses.md) have synced before each release, so that second is no window.
 - `--accept-loss` leaves a gap in every shard, unless most members' disks are current and no node has seen more. It used to leave one only for a loss that `recover` could name.
 
 | Not taken | Why |

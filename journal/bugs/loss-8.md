@@ -1,6 +1,6 @@
 # loss-8: a takeover on objects ended short
 
-**Mostly fixed; one part is open.**
+**Fixed while one witness can be heard. The rest has no fix.**
 
 **Found by** the testers of leads, of the object log and of suspects (models), and in the project's own records.
 
@@ -28,11 +28,16 @@ in four objects, not three, within the same budget; then none of the 40 failed. 
 **Cost.** One message to each member for each upload, of 20 bytes a segment, and up to four commits a second while the log is on objects. A takeover from a dead service waits up to 0.1 s for a silent
 indexer or writer. Each shard has one more note in its partition, rewritten when its epoch changes. Not measured on real processes.
 
+## Uploads that the members had not recorded
+
+The members might not hear of an upload, or all stop within 0.25 s. On real processes, with the metadata killed before the write and the store put back to an older copy, the position was given again.
+We had argued that only a commit for each write could prevent that. That was wrong: any disk will do, with no leader. [Witnesses](../witnesses.md) now sync each position before it is released, and the same run waits.
+`LostTailTest.noPositionIsGivenAgainWhenTheMembersHaveNotHeardFromTheService` was expected to fail before, and `WitnessTest` has more cases.
+
 ## What is left, and why
 
-If the members do not hear of an upload, or all stop within 0.25 s of it, and the service, the writer, the indexers and the object are all lost too, the position is given again. Nothing that survives then differs from a
-run in which the write was never sent, so no takeover can tell. Only refusing writes without a metadata commit would prevent it, and writes are meant to go on without the metadata.
-`LostTailTest.noPositionIsGivenAgainWhenEveryWitnessIsGone` shows it, and the manual lists it [beyond the faults that are survived](../../docs/concepts.md#beyond-them).
+If the object is lost, and every witness has lost its disk or stays down, the position is given again. Nothing that can be heard then differs from a run in which the write was never sent, and that shard must open ([the proof](loss-20.md#left)).
+`LostTailTest.noPositionIsGivenAgainWhenEveryWitnessIsGone` shows it with a writer that reached no other witness, and the manual lists it [beyond the faults that are survived](../../docs/concepts.md#beyond-them).
 
 After such a loss, an outside reader's position names no epoch, so it cannot tell. If the log is cleaned up and the only snapshot has the lost write, the partition waits.
 

@@ -4,7 +4,6 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
@@ -12,6 +11,7 @@ import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.log.Gap;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.recovery.Declarations;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;

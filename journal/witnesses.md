@@ -1,0 +1,46 @@
+# Witnesses of a shard's end
+
+When every copy of a shard's last writes was gone, a takeover gave their positions again ([loss-20](bugs/loss-20.md), [loss-8](bugs/loss-8.md)). Disks that hold no copy now sync the position before the release.
+[The manual](../docs/internals/virtual-log.md#witnesses) has the rules. The writer does it, above the backends, so one mechanism serves both.
+
+## Options
+
+Only the last was built. The others were judged on paper, and the first by the model too.
+
+| Option | Verdict |
+|---|---|
+| Tell the witness while the copies sync | It costs no time, but a power loss can leave a note of a write that no disk has, and the shard then needs an operator (`WITHOUT_COPIES_FIRST`) |
+| The third broker as the witness | It is dead in the very case that matters |
+| A commit of the metadata for each round | Writes must go on without it |
+| The writer's disk alone | A takeover mostly means that the writer is dead |
+| The first two nodes to answer | A takeover cannot wait for dead nodes, so it might hear neither. It always hears most members |
+| Always demand two disks | A writer and two brokers would no longer be enough for writes |
+| Most members and the writer, with stand-ins | Taken |
+
+The recorded tails stay. The archive of the brokers' log reads them, and they outlast nodes that are replaced one by one under an idle shard.
+
+## Cost
+
+An acknowledgement waits for one more round trip and sync, and for the round under way. Each member and writer makes one small sync for each round, shared among writers.
+A member or a writer's disk that stalls costs 20 ms. If no second witness is left, the first write waits 200 ms, and so does each after a lull of 2 s.
+A takeover waits up to 100 ms for silent nodes. If its tail comes from disks or a bucket, and two nodes are up but do not answer, it waits until they do or are judged down.
+
+One `bench` run each, of 9b8eb562 and of this change: 16 shards, one writer, no indexer, 1,000 writes of 500 bytes a second in batches of five, seconds 10 to 25.
+All ran on four cores and one disk of a machine whose load was 25 to 43 on 32 cores, and the later build has other fixes too. So the figures are rough. Peak rates were not measured.
+
+| Acknowledgement, ms | p50 before | p50 after | p99 before | p99 after |
+|---|---|---|---|---|
+| Brokers | 3.2 | 5.6 | 10.1 | 19.1 |
+| Objects, on a local store | 19.6 | 22.5 | 38.6 | 41.1 |
+
+`peak-brokers.json` had a p99 of 11.9 ms against its limit of 12, so expect it to miss that now.
+
+## What went wrong on the way
+
+- A takeover gave nodes that were judged down 100 ms to answer, and a lost zone then cost 1.08 s in `StallTest`. They now get 20 ms, and are also asked before the seal.
+- A member that never answered was sent every note, since no round lasted long enough to find it silent. And a silence from long ago let the next write go with one witness. Both were found by reading, and `WitnessTest` has them.
+- Three simulated tests depended on a draw that the new messages changed: which gateway takes a write in `CutLinkTest`, and the one seed of hang-13's two tests.
+
+## Getting out of the wait
+
+Bring the data back; or declare both brokers lost, if the third has run throughout; or run `recover --accept-loss`. With whole metadata the first such run leaves no gap, and the shard waits again. The second leaves one.
