@@ -23,7 +23,7 @@ The recorded tails stay. The archive of the brokers' log reads them, and they ou
 
 An acknowledgement waits for one more round trip and sync, and for the round under way. Each member and writer makes one small sync for each round, shared among writers.
 A member or a writer's disk that stalls costs 20 ms. If no second witness is left, the first write waits 200 ms, and so does each after a lull of 2 s.
-A takeover waits up to 100 ms for silent nodes. If its tail comes from disks or a bucket, and two nodes are up but do not answer, it waits until they do or are judged down.
+A takeover waits up to 100 ms for silent nodes. If its tail comes from disks or a bucket, it needs most members, and waits 400 ms if two nodes are up but do not answer.
 
 One `bench` run each, of 9b8eb562 and of this change: 16 shards, one writer, no indexer, 1,000 writes of 500 bytes a second in batches of five, seconds 10 to 25.
 All ran on four cores and one disk of a machine whose load was 25 to 43 on 32 cores, and the later build has other fixes too. So the figures are rough. Peak rates were not measured.
@@ -38,6 +38,7 @@ All ran on four cores and one disk of a machine whose load was 25 to 43 on 32 co
 ## What went wrong on the way
 
 - A takeover gave nodes that were judged down 100 ms to answer, and a lost zone then cost 1.08 s in `StallTest`. They now get 20 ms, and are also asked before the seal.
+- It also waited without limit for two nodes that were up and silent, so a cut link between two zones held the shard (`CutLinkTest`, seed 32). Such nodes now count as down after 400 ms.
 - A member that never answered was sent every note, since no round lasted long enough to find it silent. And a silence from long ago let the next write go with one witness. Both were found by reading, and `WitnessTest` has them.
 - Three simulated tests depended on a draw that the new messages changed: which gateway takes a write in `CutLinkTest`, and the one seed of hang-13's two tests.
 

@@ -62,6 +62,6 @@ Every copy is gone without a trace, and so is every witness. Two tests are expec
 | Every witness | Test | Why no fix exists |
 |---|---|---|
 | Has lost its disk | `OldBrokerDisksTest.aFallbackKeepsItsPositionsWhenEveryWitnessIsGoneAndNoLossWasAccepted` | Every node that ran during the write has an empty or old disk, and the bucket was out. All that is left equals a run in which those brokers were down and the write was never sent. `recover` must open that one with no gap |
-| Stays down during the takeover | `WitnessTest.aShardWaitsWhileTheOnlyWitnessStaysDown` | The nodes that answer equal a run in which the write was never sent and the writer's machine is gone for good. That shard must move with no operator. More witnesses cannot be demanded, since writes go on with only a writer and two brokers |
+| Stays down or cut off during the takeover | `WitnessTest.aShardWaitsWhileTheOnlyWitnessStaysDown` | The nodes that answer equal a run in which the write was never sent and the writer's machine is gone for good. That shard must move with no operator. More witnesses cannot be demanded, since writes go on with only a writer and two brokers |
 
 With the metadata running, the witnesses are the writer and most members, or two other nodes if one of those is slow. With `--accept-loss` after lost metadata no position is given again.

@@ -47,10 +47,11 @@ final class WitnessPoll {
     }
 
     /**
-     * Completes once most metadata members have answered, and all but one of the nodes that are up.
+     * Completes once most metadata members have answered, and all but one of the nodes that are up, unless their links
+     * seem to be cut.
      *
      * @param isStrict whether the servers that confirmed the last writes are known to have stopped. It then gives the rest a moment too,
-     *     and fails if too few answer. An ordinary failover goes on after that moment
+     *     and fails if too few members answer. An ordinary failover goes on after that moment
      */
     CompletableFuture<Done> hear(int shard, boolean isStrict) {
         Question question = gathering.computeIfAbsent(isStrict, Question::new);
@@ -129,16 +130,18 @@ final class WitnessPoll {
             List<Member> silent =
                     all.stream().filter(node -> !answered.contains(node.name())).toList();
             List<Member> owing = silent.stream().filter(Member::up).toList();
-            boolean isEnough = owing.size() <= 1
-                    && (Witness.membersAmong(owing) == 0
-                            || 2 * Witness.membersAmong(silent) <= Witness.membersAmong(all));
+            boolean hasMembers =
+                    Witness.membersAmong(owing) == 0 || 2 * Witness.membersAmong(silent) <= Witness.membersAmong(all);
+            boolean isEnough = hasMembers
+                    && (owing.size() <= 1
+                            || loop.hasBeenAwake(beganNs, loop.timings().linkSilence()));
             Duration moment = owing.isEmpty()
                     ? loop.timings().witnessHedge()
                     : loop.timings().metadataHedge();
             boolean hasWaited = awaited == 0 || loop.hasBeenAwake(beganNs, moment);
             if (isStrict ? isEnough && hasWaited : isEnough || hasWaited) {
                 heard.complete(Done.DONE);
-            } else if (awaited == 0) {
+            } else if (awaited == 0 && !hasMembers) {
                 heard.completeExceptionally(
                         Failure.retryable(owing.stream().map(Member::name).collect(Collectors.joining(", "))
                                 + " to say how far its log was durable"));

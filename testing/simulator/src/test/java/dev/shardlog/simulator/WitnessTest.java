@@ -199,6 +199,20 @@ class WitnessTest {
         rig.assertWaitsFor(NOTED);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void aTakeoverNeedsNoWitnessButMostMembers(String backend) {
+        Rig rig = new Rig(backend, 3);
+        rig.scene
+                .world
+                .wires()
+                .drop(message -> message.request() instanceof Witness.Ask
+                        && message.to().matches("metadata-1|coordinator-1|object-log-1"));
+        rig.stop().start();
+
+        assertThat(rig.scene.call(0).await().position()).isEqualTo(1);
+    }
+
     @Test
     void aTakeoverWaitsForWitnessesThatAreUpButNotHeard() {
         Rig rig = new Rig(BROKERS, 3);
