@@ -3,7 +3,7 @@
 **Open.** It is the price of [loss-200](loss-200.md)'s fix. **Found by** the model that wrote that fix.
 
 **How it shows.** Under 0.5.0 an existing index gets the `nested` field `variants`, and then refuses `{"price": 1, "variants.sku": null}`. After the upgrade, a restore, a reindex or a rebuilt replica that replays this record applies it, over the document that was there.
-So it is with a `set` that overwrites its own misfit, and, as under 0.5.0 itself, with a decimal beyond a double whose field later became a date that reads it. Nothing that 0.6.0 logs is affected, so it ends when the log of 0.5.0 has left the retention.
+So it is with a `set` that overwrites its own misfit, with the writes of [loss-310](loss-310.md), and, as under 0.5.0 itself, with a decimal beyond a double whose field later became a date that reads it. Nothing that 0.6.0 logs is affected, so it ends when the log of 0.5.0 has left the retention.
 
 **Cause.** The same record was taken if it came just before the field, and refused just after. 0.5.0 stored no position or time with a field, no version of the mapping with a record, and no lasting outcome. Both orders can leave the same log and the same mapping, so one of them must replay wrongly.
 

@@ -106,6 +106,12 @@ public final class IndexDefinition {
                 settings, options.deepCopy().without("dynamic"), false, copies, nests, earlierValues);
     }
 
+    IndexDefinition withChecksAtMost(boolean mayCopy, boolean mayNest) {
+        return (copies && !mayCopy) || (nests && !mayNest)
+                ? new IndexDefinition(settings, options, root.late(), copies && mayCopy, nests && mayNest, earlierValues)
+                : this;
+    }
+
     byte[] encode() {
         return stored;
     }

@@ -1,5 +1,6 @@
 package dev.shardlog.documents.writes;
 
+import dev.shardlog.documents.mapping.OverlookedFields;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.mapping.Field;
@@ -61,11 +62,15 @@ public final class DocumentWalker {
     private int newFields;
     private boolean ignoredLate;
 
+    /** If so, a dotted name may lead through {@link OverlookedFields}. */
+    private boolean held;
+
     /** For a walk without fields, the mapping that says which values every replica leaves unmapped. */
     private @Nullable Mapping agreed;
 
     private DocumentWalker(Mapping mapping, Sink sink, int rules) {
         this.rules = rules;
+        this.held = rules == APPLIED;
         this.mapping = mapping;
         this.sink = sink;
     }
@@ -77,8 +82,14 @@ public final class DocumentWalker {
      * @param rules those of the document's {@link LogRecord}
      */
     public static Map<String, Field> check(Mapping mapping, byte[] document, int rules) {
+        return check(mapping, document, rules, false);
+    }
+
+    /** @param held whether another index may hold the document already */
+    static Map<String, Field> check(Mapping mapping, byte[] document, int rules, boolean held) {
         JsonObject.checkBytes(document);
         DocumentWalker walker = new DocumentWalker(mapping, DISCARD, rules);
+        walker.held = held;
         Map<String, Field> guesses = walk(walker, document);
         if (walker.ignoredLate) {
             // A replica that has not heard that these values are ignored rejects whatever no mapping could take.
@@ -138,8 +149,9 @@ public final class DocumentWalker {
         for (int dot = path.indexOf('.', name);
                 dot >= 0 && dot <= Mapping.MAX_PATH_CHARS;
                 dot = path.indexOf('.', dot + 1)) {
-            if (mapping.isNested(path.substring(0, dot))) {
-                return path.substring(0, dot);
+            String object = path.substring(0, dot);
+            if (mapping.isNested(object) && !(held && OverlookedFields.mayInclude(mapping, object))) {
+                return object;
             }
         }
         return null;

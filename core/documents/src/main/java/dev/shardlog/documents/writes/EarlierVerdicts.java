@@ -1,5 +1,7 @@
 package dev.shardlog.documents.writes;
 
+import dev.shardlog.documents.mapping.OverlookedFields;
+import java.util.List;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * {"variants.sku": null}              until variants is nested
  * set {"size.eu": 40, "size": null}   until size has a type that the value which is overwritten does not fit
+ * {"type.name": "shirt"}              until a second nested field came; see {@link OverlookedFields}
  * </pre>
  *
  * <p>Neither the log nor the metadata says whether the write or the field came first. So the write counts as taken if it can have been:
@@ -26,6 +29,9 @@ record EarlierVerdicts(
         @Nullable Conditions conditions) {
     private static final DocumentWalker.Sink DISCARD = new DocumentWalker.Sink() {};
 
+    /** How the refusals start that a later field may have brought about. */
+    private static final List<String> REASONS = List.of(DocumentWalker.THROUGH_NESTED, NestedObjects.TOO_MANY, ExtraWords.TOO_MANY);
+
     /**
      * Null if the refusal stands.
      *
@@ -34,7 +40,7 @@ record EarlierVerdicts(
     @Nullable
     Edit edit(Failure refusal, @Nullable StoredDocument old, byte @Nullable [] patched) throws IOException {
         if (record.rules() >= LogRecord.FIFTH_RULES
-                || !(refusal.getMessage().startsWith(DocumentWalker.THROUGH_NESTED) || setsByPaths())) {
+                || !(REASONS.stream().anyMatch(refusal.getMessage()::startsWith) || setsByPaths())) {
             return null;
         }
         // What one version refuses, all later ones do, so bisection finds the last that does not.

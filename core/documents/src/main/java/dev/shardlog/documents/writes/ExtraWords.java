@@ -9,6 +9,9 @@ public final class ExtraWords implements DocumentWalker.Sink {
     /** A document with more is rejected, so this never changes. */
     public static final int MOST = 4 << 20;
 
+    static final String TOO_MANY = "its analysers, completions and [copy_to] could make over " + MOST
+            + " more words of the document, which is the limit";
+
     /** What a copy costs besides its text. */
     private static final int PER_COPY = 8;
 
@@ -33,8 +36,7 @@ public final class ExtraWords implements DocumentWalker.Sink {
     private void add(long more) {
         words += more;
         if (words > MOST) {
-            throw Failure.invalid("its analysers, completions and [copy_to] could make over " + MOST
-                    + " more words of the document, which is the limit");
+            throw Failure.invalid(TOO_MANY);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.shardlog.documents.writes;
 
+import dev.shardlog.documents.mapping.OverlookedFields;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
@@ -33,7 +34,7 @@ final class MappingVersions {
         long version = versions[place];
         return kept.computeIfAbsent(
                 place,
-                absent -> Mappings.typedAsOf(state, Mappings.asOf(state, latest, version), version)
+                absent -> OverlookedFields.unnoticedIn(Mappings.typedAsOf(state, Mappings.asOf(state, latest, version), version))
                         .withoutStrictTop());
     }
 }

@@ -29,6 +29,7 @@ public final class NestedObjects {
     /** A document with more children is rejected, so this never changes. */
     public static final int MOST = 10_000;
 
+    static final String TOO_MANY = "the document has over " + MOST + " nested objects, which is the limit";
     static final byte[] NO_OUTLINE = {};
 
     private record Value(String path, Field field, int start, int end) {}
@@ -258,7 +259,7 @@ public final class NestedObjects {
             @Override
             public void enter(String path, int start) {
                 if (mapping.isNested(path) && ++children > MOST) {
-                    throw Failure.invalid("the document has over " + MOST + " nested objects, which is the limit");
+                    throw Failure.invalid(TOO_MANY);
                 }
             }
         });

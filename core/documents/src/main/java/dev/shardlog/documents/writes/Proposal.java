@@ -102,7 +102,7 @@ final class Proposal {
 
     static Map<String, Field> missing(Mapping mapping, byte[] json, int rules) {
         try {
-            return Verdicts.ofRecord(() -> DocumentWalker.check(mapping, json, rules));
+            return Verdicts.ofRecord(() -> DocumentWalker.check(mapping, json, rules, rules >= LogRecord.FIFTH_RULES));
         } catch (Failure rejectedInItsTurn) {
             return Map.of();
         }

@@ -1,5 +1,7 @@
 package dev.shardlog.documents.writes;
 
+import java.util.Collections;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 /** Single changes of a mapping that has taken writes. JSON is written with single quotes. */
 class LaterMappingTest {
     private static final int RULES_OF_0_5 = LogRecord.RARE_DATES_RULES;
+    private static final int HEADER_BYTES_OF_0_5 = 16;
     private static final String NESTED = "{'properties':{'variants':{'type':'nested'}}}";
 
     private final OneShard shard = new OneShard();
@@ -176,7 +179,6 @@ class LaterMappingTest {
 
     /** 0.5.0 noticed the first nested field when a second came. */
     @Test
-    @KnownBug(id = "loss-310", failsWith = "not to be null")
     void writesOutliveTheNoticingOfANestedFieldThatWasOverlooked() throws IOException {
         create("{'properties':{'type':{'type':'nested'}}}");
         storeWhetherItNests(false);
@@ -188,10 +190,65 @@ class LaterMappingTest {
         assertReplaysAlike();
     }
 
+    private void overlookAndThenNotice() throws IOException {
+        create("{'properties':{'type':{'type':'nested'},'all':{'type':'text'},'title':{'type':'text','copy_to':'all'}}}");
+        storeWhetherItNests(false);
+        assertThat(takes(RULES_OF_0_5, upsert("{'type.name':'x'}"))).isTrue();
+        assertThat(takes(RULES_OF_0_5, set("{'title':'oak','type.size':2}"))).isTrue();
+        storeWhetherItNests(true);
+        change(NESTED);
+    }
+
+    @Test
+    void aDocumentFromBeforeTheNoticingCanBeChangedButNoOtherIsTaken() throws IOException {
+        overlookAndThenNotice();
+
+        assertThat(takes(RULES_OF_0_5, upsert("{'type.name':'y','variants':{}}"))).isFalse();
+        assertThat(takes(upsert("{'type.name':'y'}"))).isFalse();
+        assertThat(takes(set("{'title':'ash'}"))).isTrue();
+        assertReplaysAlike();
+    }
+
+    @Test
+    void aCopyTakesADocumentFromBeforeTheNoticing() throws IOException {
+        overlookAndThenNotice();
+        OneShard copy = new OneShard();
+        declare(copy, Declaration.ofCopy(shard.mapping()));
+        assertThat(takes(set("{'added':1}"))).isTrue();
+
+        copy.apply(Conditions.copying(upsert(String.valueOf(shard.source("1"))), 3, true));
+
+        assertThat(copy.source("1")).isEqualTo(shard.source("1"));
+    }
+
+    @Test
+    void anEarlierReleasesRefusalStandsIfItNoticedANestedFieldFromTheStart() throws IOException {
+        create("{'properties':{'type':{'type':'nested','properties':{'n':{'type':'long'}}},'v':{'type':'nested'}}}");
+        storeWhetherItNests(true);
+
+        assertThat(takes(RULES_OF_0_5, upsert("{'type.n':1}"))).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"nested,nests,{},10001", "completion,copies,1,130000"})
+    void writesOutliveTheLimitsThatCameWithTheNoticing(String type, String flag, String value, int values) throws IOException {
+        create("{'properties':{'type':{'type':'" + type + "'}}}");
+        storeAsEarlierRelease(flag, false);
+        assertThat(takes(RULES_OF_0_5, upsert("{'type':" + Collections.nCopies(values, value) + "}"))).isTrue();
+        storeAsEarlierRelease(flag, true);
+        change("{'properties':{'second':{'type':'" + type + "'}}}");
+
+        assertReplaysAlike();
+    }
+
     private void storeWhetherItNests(boolean nests) {
+        storeAsEarlierRelease("nests", nests);
+    }
+
+    private void storeAsEarlierRelease(String flag, boolean value) {
         String key = "fields/shop/";
         byte[] definition = new String(shard.state.values(key).get(key).bytes(), UTF_8)
-                .replace("\"nests\":" + !nests, "\"nests\":" + nests)
+                .replace(flag + "\":" + !value, flag + "\":" + value)
                 .getBytes(UTF_8);
         String header = Mappings.INDEXES + "shop";
         shard.state = shard.state.apply(new Command.Put(
@@ -200,7 +257,7 @@ class LaterMappingTest {
                         key,
                         definition,
                         header,
-                        shard.state.values(header).get(header).bytes()),
+                        Arrays.copyOf(shard.state.values(header).get(header).bytes(), HEADER_BYTES_OF_0_5)),
                 List.of()));
     }
 
