@@ -8,6 +8,6 @@
 
 **Test.** `PairedFeaturesTest`: `aBoostCountsTowardAMinScoreOnlyWhereItGivesScores` and `crossFieldsKeepsAnalysersOfDifferentNamesApart`.
 
-**Open.** A boost on or around a `boosting` counts toward a `min_score` in its `positive`, as in 0.5.0. OpenSearch applies it afterwards. A `boosting` is a `FunctionScore` here, so it would need a query of its own, for which there was no time. `aBoostAroundABoostingDoesNotCountTowardAMinScore` shows it.
+**A rest, fixed later.** A boost on or around a `boosting` counted toward a `min_score` in its `positive`, since a `boosting` was a `FunctionScore`. It is now a query of its own, whose boost multiplies the result. `aBoostAroundABoostingDoesNotCountTowardAMinScore` shows it. Of 900 generated nestings, `nested` among them, 894 had OpenSearch's hits and scores. OpenSearch failed the other six with a 500, for a missing value that no document lacked.
 
 **Cost.** The earlier answers were arguably better, but the manual promises OpenSearch's. A sort can now change the hits of such a query, and a field that names `standard` is no longer blended with one that names no analyser.

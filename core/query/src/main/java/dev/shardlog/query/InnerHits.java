@@ -3,6 +3,7 @@ package dev.shardlog.query;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.query.plan.SearchPlan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,7 @@ final class InnerHits implements FollowUp {
                 reply.at("/hits/hits").valueStream().map(this::groupOf).toList();
         ArrayNode values = topHits.arrayNode()
                 .addAll(groups.stream().filter(group -> !group.isMissingNode()).toList());
-        ObjectNode search = Json.object().put("size", 0);
+        ObjectNode search = Json.object().put("size", 0).put(SearchPlan.WRAPS, true);
         if (request.has("indices_boost")) {
             search.set("indices_boost", request.get("indices_boost"));
         }

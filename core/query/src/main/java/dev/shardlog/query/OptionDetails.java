@@ -6,6 +6,7 @@ import dev.shardlog.query.hits.HitDetails;
 import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.plan.SearchPlan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,8 @@ final class OptionDetails implements FollowUp {
     public byte[] search() {
         List<JsonNode> ids =
                 options.stream().map(option -> option.get("_id")).distinct().toList();
-        ObjectNode search = Json.object().setAll((ObjectNode) request).retain(ASKED);
+        ObjectNode search =
+                Json.object().setAll((ObjectNode) request).retain(ASKED).put(SearchPlan.WRAPS, true);
         for (String name : List.of("query", "post_filter")) {
             ObjectNode bool = search.putObject(name).putObject("bool");
             bool.putArray("should").addAll(Json.elements(request.path(name)));

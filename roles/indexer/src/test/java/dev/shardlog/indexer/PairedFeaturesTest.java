@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.SearchParameters;
-import dev.shardlog.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -319,7 +318,6 @@ class PairedFeaturesTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-339", failsWith = "at most 1024 clauses")
     void aCompletionHasItsDetailsBesideTheLargestQuery() {
         shop("{'typed':{'type':'completion'}}", "{'typed':'oak','n':1}");
         String query = "{'bool':{'should':" + Collections.nCopies(1023, "{'term':{'n':1}}") + "}}";
@@ -332,7 +330,24 @@ class PairedFeaturesTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-333", failsWith = "but could not find the following elements")
+    void secondSearchesTakeTheLargestAndTheDeepestQuery() {
+        shop("{'typed':{'type':'completion'}}", "{'typed':'oak','n':1}");
+        // Indexers parse a search again if it has a query string.
+        String leaf = "{'query_string':{'query':'n:1'}}";
+
+        for (String query : List.of(
+                "{'bool':{'should':" + Collections.nCopies(1023, "{'term':{'n':1}}") + "}}",
+                "{'bool':{'must':".repeat(18) + "[" + leaf + ",{'bool':{'must':{'match_all':{}}}}]"
+                        + "}}".repeat(18))) {
+            JsonNode reply = search("{'version':true,'collapse':{'field':'n','inner_hits':{'name':'all'}},'query':"
+                    + query + ",'suggest':{'s':{'prefix':'oa','completion':{'field':'typed'}}}}");
+
+            assertThat(ids(reply.at("/hits/hits/0/inner_hits/all/hits/hits"))).containsExactly("0");
+            assertThat(reply.at("/suggest/s/0/options/0/_version").intValue()).isOne();
+        }
+    }
+
+    @Test
     void aCopiedNullGetsItsTargetsNullValue() {
         shop("{'k':{'type':'keyword','copy_to':'n'},'n':{'type':'long','null_value':7}}", "{'k':null}");
 
@@ -340,7 +355,6 @@ class PairedFeaturesTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-207", failsWith = "but some elements were not expected")
     void aBoostAroundABoostingDoesNotCountTowardAMinScore() {
         shop("{'sold':{'type':'long'}}", "{'sold':1}", "{'sold':4}");
 

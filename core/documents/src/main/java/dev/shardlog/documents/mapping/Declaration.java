@@ -5,6 +5,7 @@ import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -123,8 +124,10 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
             throw Failure.invalid("the index would have more than " + Mapping.MAX_FIELDS + " fields");
         }
         // A null makes no field, so documents may already have some where such a field would come.
-        if (Stream.concat(late ? added.values().stream() : Stream.empty(), asked.definition.templateFields())
-                .anyMatch(field -> field.options().values().nullValue() != null)) {
+        List<Field> later = Stream.concat(
+                        late ? added.values().stream() : Stream.empty(), asked.definition.templateFields())
+                .toList();
+        if (later.stream().anyMatch(field -> field.options().values().nullValue() != null)) {
             throw Failure.invalid("[null_value] is supported only in the [properties] that an index is created with");
         }
         boolean ignoresMore = before.late() != asked.definition.root().late()
@@ -137,6 +140,13 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
                 .flatMap(field -> field.options().copyTo().stream())
                 .toList()
                 .forEach(target -> markCopied(known, target, added));
+        Map<String, Field> all = new HashMap<>(known.fields());
+        all.putAll(added);
+        Mapping targets = new Mapping(known.index(), known.version(), all, asked.definition);
+        if (later.stream().anyMatch(targets::indexesNull)) {
+            throw Failure.invalid(
+                    "[copy_to] a field with a [null_value] is supported only in the [properties] that an index is created with");
+        }
         asked.fields.forEach((path, field) -> Optional.ofNullable(known.fields().get(path))
                 .map(old -> old.restatedAs(field))
                 .ifPresent(restated -> added.put(path, restated)));

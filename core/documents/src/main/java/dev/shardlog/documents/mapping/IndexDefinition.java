@@ -108,7 +108,8 @@ public final class IndexDefinition {
 
     IndexDefinition withChecksAtMost(boolean mayCopy, boolean mayNest) {
         return (copies && !mayCopy) || (nests && !mayNest)
-                ? new IndexDefinition(settings, options, root.late(), copies && mayCopy, nests && mayNest, earlierValues)
+                ? new IndexDefinition(
+                        settings, options, root.late(), copies && mayCopy, nests && mayNest, earlierValues)
                 : this;
     }
 

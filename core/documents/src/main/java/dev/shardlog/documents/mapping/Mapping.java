@@ -1,6 +1,7 @@
 package dev.shardlog.documents.mapping;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.documents.values.DateFormat;
@@ -10,8 +11,10 @@ import dev.shardlog.documents.values.Json;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.Failure;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -103,6 +106,47 @@ public record Mapping(String index, long version, Map<String, Field> fields, Ind
         return definition.hasEarlierValues() || field.type() == FieldType.DATE
                 ? null
                 : field.options().values().nullValue();
+    }
+
+    /** The targets of a field's {@code copy_to} that take their {@code null_value} for a null in it. */
+    public List<String> copiesOfNull(Field field) {
+        List<String> targets = field.options().copyTo();
+        return targets.isEmpty() || definition.hasEarlierValues()
+                ? List.of()
+                : targets.stream()
+                        .filter(path -> requireNonNull(fields.get(path))
+                                        .options()
+                                        .values()
+                                        .nullValue()
+                                != null)
+                        .toList();
+    }
+
+    /** Whether a null in this field gives any field a value. */
+    public boolean indexesNull(Field field) {
+        return field.options().values().nullValue() != null
+                || !copiesOfNull(field).isEmpty();
+    }
+
+    /** Where a source has the values of a {@linkplain #searchable searchable} path: there, or at its parent. */
+    public String sourcePathOf(String path) {
+        return fields.containsKey(path) ? path : parentOf(path);
+    }
+
+    /** The same, and where it has those that {@code copy_to} adds. */
+    public List<String> sourcePathsOf(String path) {
+        String own = sourcePathOf(path);
+        return !definition.copies()
+                ? List.of(own)
+                : Stream.concat(
+                                Stream.of(own),
+                                fields.entrySet().stream()
+                                        .filter(other -> other.getValue()
+                                                .options()
+                                                .copyTo()
+                                                .contains(own))
+                                        .map(Map.Entry::getKey))
+                        .toList();
     }
 
     public @Nullable Analysis normalizerOf(Field field) {

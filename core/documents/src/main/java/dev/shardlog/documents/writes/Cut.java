@@ -64,7 +64,7 @@ public final class Cut {
 
             @Override
             public void readNull(String path, int start, int end) {
-                if (isNullText(mapping.fields().get(path))) {
+                if (isNullText(mapping, path)) {
                     cut.add(path, start, end);
                 }
             }
@@ -91,7 +91,7 @@ public final class Cut {
 
             @Override
             public void readNull(String path, int start, int end) {
-                found[0] |= isNullText(mapping.fields().get(path));
+                found[0] |= isNullText(mapping, path);
             }
 
             @Override
@@ -106,8 +106,9 @@ public final class Cut {
         return field == null || !field.isLive() || (bytes >= LONG_STRING_BYTES && isOnlyStored(field));
     }
 
-    private static boolean isNullText(@Nullable Field field) {
-        return field != null && field.options().values().nullValue() != null && !field.isLive();
+    private static boolean isNullText(Mapping mapping, String path) {
+        Field field = mapping.fields().get(path);
+        return field != null && mapping.indexesNull(field) && !field.isLive();
     }
 
     /** A completion's weight goes with the inputs of its own object, so the hash has to show where each object ends. */

@@ -1,11 +1,11 @@
 package dev.shardlog.documents.writes;
 
-import dev.shardlog.documents.mapping.OverlookedFields;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.FieldOptions;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.OverlookedFields;
 import dev.shardlog.documents.values.DateReading;
 import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
@@ -161,7 +161,7 @@ public final class DocumentWalker {
     private void requireNoValue(String nested, String path, JsonParser parser) {
         Field field = mapping.fields().get(path);
         if ((rules != APPLIED && rules < LogRecord.FIFTH_RULES)
-                || (field != null && field.options().values().nullValue() != null)
+                || (field != null && mapping.indexesNull(field))
                 || !skipsNoValue(parser)) {
             throw Failure.invalid(THROUGH_NESTED + nested + "], which is nested");
         }
@@ -181,7 +181,13 @@ public final class DocumentWalker {
 
     private void value(String path, JsonParser parser) {
         switch (parser.currentToken()) {
-            case VALUE_NULL -> nothing(path, mapping.fields().get(path));
+            case VALUE_NULL -> {
+                Field field = mapping.fields().get(path);
+                if (field != null) {
+                    nothing(path, field);
+                    copyNull(field);
+                }
+            }
             case START_ARRAY -> {
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
                     value(path, parser);
@@ -232,9 +238,9 @@ public final class DocumentWalker {
     }
 
     /** Takes a null. Its stand-in goes to no multi-field and no copy. */
-    void nothing(String path, @Nullable Field field) {
-        String standIn = field == null ? null : field.options().values().nullValue();
-        if (field != null && standIn != null) {
+    void nothing(String path, Field field) {
+        String standIn = field.options().values().nullValue();
+        if (standIn != null) {
             own(path, field, () -> standIn);
         }
     }
@@ -306,6 +312,14 @@ public final class DocumentWalker {
             Field target = requireNonNull(mapping.fields().get(path));
             sink.copy(target, value);
             scalar(path, target, () -> value);
+        }
+    }
+
+    private void copyNull(Field field) {
+        for (String path : mapping.copiesOfNull(field)) {
+            Field target = requireNonNull(mapping.fields().get(path));
+            sink.copy(target, requireNonNull(target.options().values().nullValue()));
+            nothing(path, target);
         }
     }
 

@@ -1,12 +1,12 @@
 package dev.shardlog.documents.writes;
 
-import dev.shardlog.documents.mapping.OverlookedFields;
-import java.util.List;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.OverlookedFields;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,8 @@ record EarlierVerdicts(
     private static final DocumentWalker.Sink DISCARD = new DocumentWalker.Sink() {};
 
     /** How the refusals start that a later field may have brought about. */
-    private static final List<String> REASONS = List.of(DocumentWalker.THROUGH_NESTED, NestedObjects.TOO_MANY, ExtraWords.TOO_MANY);
+    private static final List<String> REASONS =
+            List.of(DocumentWalker.THROUGH_NESTED, NestedObjects.TOO_MANY, ExtraWords.TOO_MANY);
 
     /**
      * Null if the refusal stands.

@@ -28,7 +28,11 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
     static Edit of(Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte @Nullable [] old) {
         byte[] doc = Conditions.wholeDocument(record.write(), conditions);
         Edit edit = old == null
-                ? new Edit(doc, doc, DocumentWalker.check(mapping, doc, record.rules(), conditions != null && conditions.isCarried()))
+                ? new Edit(
+                        doc,
+                        doc,
+                        DocumentWalker.check(
+                                mapping, doc, record.rules(), conditions != null && conditions.isCarried()))
                 : patchDiscreetly(mapping, record, conditions, old);
         if (edit.source != null && edit.source.length > Limits.DOCUMENT_BYTES) {
             throw Failure.invalid("the document would pass the limit of " + Limits.DOCUMENT_BYTES + " bytes");

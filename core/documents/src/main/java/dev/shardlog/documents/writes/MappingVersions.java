@@ -1,9 +1,9 @@
 package dev.shardlog.documents.writes;
 
-import dev.shardlog.documents.mapping.OverlookedFields;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.OverlookedFields;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -34,7 +34,8 @@ final class MappingVersions {
         long version = versions[place];
         return kept.computeIfAbsent(
                 place,
-                absent -> OverlookedFields.unnoticedIn(Mappings.typedAsOf(state, Mappings.asOf(state, latest, version), version))
+                absent -> OverlookedFields.unnoticedIn(
+                                Mappings.typedAsOf(state, Mappings.asOf(state, latest, version), version))
                         .withoutStrictTop());
     }
 }

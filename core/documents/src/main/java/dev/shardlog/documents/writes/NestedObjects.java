@@ -137,8 +137,8 @@ public final class NestedObjects {
         @Override
         public void readNull(String path, int start, int end) {
             Field field = mapping.fields().get(path);
-            if (field != null && field.options().values().nullValue() != null) {
-                current.take(new Value(path, field, start, end));
+            if (field != null && mapping.indexesNull(field)) {
+                take(new Value(path, field, start, end), mapping.copiesOfNull(field));
                 if (!field.isLive()) {
                     textOrdinals.add(current.ordinal);
                 }
@@ -165,11 +165,14 @@ public final class NestedObjects {
                 textOrdinals.add(current.ordinal);
             }
             if (field != null && field.type() != FieldType.OBJECT) {
-                current.take(new Value(path, field, start, end));
-                for (String target : field.options().copyTo()) {
-                    current.take(
-                            new Value(target, requireNonNull(mapping.fields().get(target)), start, end));
-                }
+                take(new Value(path, field, start, end), field.options().copyTo());
+            }
+        }
+
+        private void take(Value value, List<String> targets) {
+            current.take(value);
+            for (String target : targets) {
+                current.take(new Value(target, requireNonNull(mapping.fields().get(target)), value.start, value.end));
             }
         }
     }

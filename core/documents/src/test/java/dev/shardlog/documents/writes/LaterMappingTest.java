@@ -1,7 +1,5 @@
 package dev.shardlog.documents.writes;
 
-import java.util.Collections;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Declaration;
+import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.values.Json;
@@ -17,6 +16,9 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -190,8 +192,27 @@ class LaterMappingTest {
         assertReplaysAlike();
     }
 
+    @Test
+    void anEarlierReleasesIndexCopiesNoNull() {
+        create("{'properties':{'k':{'type':'long','copy_to':'n'},'n':{'type':'long','null_value':7}}}");
+        storeAsEarlierRelease("copies", true);
+        change("{'properties':{'later':{'type':'long','copy_to':'n'}}}");
+        List<Long> indexed = new ArrayList<>();
+
+        var _ = DocumentWalker.walk(
+                shard.mapping(), upsert("{'k':null,'later':null,'n':null}").doc(), new DocumentWalker.Sink() {
+                    @Override
+                    public void number(String path, Field field, long value) {
+                        indexed.add(value);
+                    }
+                });
+
+        assertThat(indexed).containsExactly(7L);
+    }
+
     private void overlookAndThenNotice() throws IOException {
-        create("{'properties':{'type':{'type':'nested'},'all':{'type':'text'},'title':{'type':'text','copy_to':'all'}}}");
+        create(
+                "{'properties':{'type':{'type':'nested'},'all':{'type':'text'},'title':{'type':'text','copy_to':'all'}}}");
         storeWhetherItNests(false);
         assertThat(takes(RULES_OF_0_5, upsert("{'type.name':'x'}"))).isTrue();
         assertThat(takes(RULES_OF_0_5, set("{'title':'oak','type.size':2}"))).isTrue();
@@ -203,7 +224,8 @@ class LaterMappingTest {
     void aDocumentFromBeforeTheNoticingCanBeChangedButNoOtherIsTaken() throws IOException {
         overlookAndThenNotice();
 
-        assertThat(takes(RULES_OF_0_5, upsert("{'type.name':'y','variants':{}}"))).isFalse();
+        assertThat(takes(RULES_OF_0_5, upsert("{'type.name':'y','variants':{}}")))
+                .isFalse();
         assertThat(takes(upsert("{'type.name':'y'}"))).isFalse();
         assertThat(takes(set("{'title':'ash'}"))).isTrue();
         assertReplaysAlike();
@@ -231,10 +253,12 @@ class LaterMappingTest {
 
     @ParameterizedTest
     @CsvSource({"nested,nests,{},10001", "completion,copies,1,130000"})
-    void writesOutliveTheLimitsThatCameWithTheNoticing(String type, String flag, String value, int values) throws IOException {
+    void writesOutliveTheLimitsThatCameWithTheNoticing(String type, String flag, String value, int values)
+            throws IOException {
         create("{'properties':{'type':{'type':'" + type + "'}}}");
         storeAsEarlierRelease(flag, false);
-        assertThat(takes(RULES_OF_0_5, upsert("{'type':" + Collections.nCopies(values, value) + "}"))).isTrue();
+        assertThat(takes(RULES_OF_0_5, upsert("{'type':" + Collections.nCopies(values, value) + "}")))
+                .isTrue();
         storeAsEarlierRelease(flag, true);
         change("{'properties':{'second':{'type':'" + type + "'}}}");
 

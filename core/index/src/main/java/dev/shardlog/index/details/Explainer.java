@@ -8,6 +8,7 @@ import dev.shardlog.index.store.Analyzers;
 import dev.shardlog.query.queries.Bool;
 import dev.shardlog.query.queries.BoolPrefix;
 import dev.shardlog.query.queries.Boost;
+import dev.shardlog.query.queries.Boosting;
 import dev.shardlog.query.queries.DisMax;
 import dev.shardlog.query.queries.FunctionScore;
 import dev.shardlog.query.queries.Fuzziness;
@@ -53,7 +54,7 @@ final class Explainer implements Detail {
         }
         List<Part> parts = new ArrayList<>();
         for (Query within : depth == MAX_DEPTH ? List.<Query>of() : scoredWithin(query)) {
-            parts.add(partOf(within, boost, depth + 1));
+            parts.add(partOf(within, query instanceof Boosting ? 1 : boost, depth + 1));
         }
         String description = describe(query);
         return new Part(
@@ -68,6 +69,7 @@ final class Explainer implements Detail {
             case Bool bool ->
                 Stream.concat(bool.must().stream(), bool.should().stream()).toList();
             case DisMax any -> any.queries();
+            case Boosting boosting -> List.of(boosting.positive());
             case FunctionScore functions -> List.of(functions.query());
             case Match match
             when match.fields().size() == 1 -> {
@@ -86,6 +88,7 @@ final class Explainer implements Detail {
     private static String describe(Query query) {
         return switch (query) {
             case Bool _ -> "sum of:";
+            case Boosting _ -> "boosting of:";
             case DisMax any -> any.tieBreaker() == 0 ? "max of:" : "max plus " + any.tieBreaker() + " times others of:";
             case FunctionScore functions ->
                 "function score, boost mode [" + Json.label(functions.boostMode()) + "], of:";

@@ -3,7 +3,6 @@ package dev.shardlog.index.details;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.shardlog.documents.values.Json;
 import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.query.hits.Highlight;
@@ -12,12 +11,12 @@ import dev.shardlog.query.queries.Query;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.uhighlight.Passage;
@@ -72,13 +71,12 @@ final class Highlighter implements Detail {
             long parsedBytes = SearchMemory.parsedBytes(bytes);
             budget.spendOnDetails(bytes.length);
             budget.borrow(parsedBytes);
-            Map<String, List<JsonNode>> values = new HashMap<>();
-            fields.forEach(each -> values.put(each.field().sourcePath(), new ArrayList<>()));
-            SourceValues.gather("", Json.read(bytes), values);
+            Map<List<String>, List<JsonNode>> values = SourceValues.gather(
+                    bytes, fields.stream().map(each -> each.field().sourcePaths()), budget);
             for (Prepared each : fields) {
-                String text = requireNonNull(values.get(each.field().sourcePath())).stream()
-                        .filter(value -> !value.isNull())
-                        .map(JsonNode::asString)
+                String text = requireNonNull(values.get(each.field().sourcePaths())).stream()
+                        .flatMap(value ->
+                                Stream.ofNullable(value.isNull() ? each.field().nullValue() : value.asString()))
                         .filter(value -> value.length() <= each.field().ignoreAbove())
                         .collect(Collectors.joining(String.valueOf(WordFinder.SEPARATOR)));
                 for (Passage passage : text.isEmpty() ? List.<Passage>of() : passagesOf(each, text)) {

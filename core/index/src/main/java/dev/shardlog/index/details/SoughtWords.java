@@ -9,6 +9,7 @@ import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.queries.Bool;
 import dev.shardlog.query.queries.BoolPrefix;
 import dev.shardlog.query.queries.Boost;
+import dev.shardlog.query.queries.Boosting;
 import dev.shardlog.query.queries.ConstantScore;
 import dev.shardlog.query.queries.DisMax;
 import dev.shardlog.query.queries.FunctionScore;
@@ -90,6 +91,7 @@ final class SoughtWords {
             case DisMax any -> addAll(any.queries());
             case Nested nested -> add(nested.query());
             case Boost boosted -> add(boosted.query());
+            case Boosting boosting -> add(boosting.positive());
             case ConstantScore constant -> add(constant.query());
             case FunctionScore functions -> add(functions.query());
             case Match match when isSought(match) -> analyse(match.text(), () -> addWords(match, false));

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,9 +34,8 @@ record SourceValues(List<SourceField> fields, Budget budget) implements Detail {
             long parsedBytes = SearchMemory.parsedBytes(source);
             budget.borrow(parsedBytes);
             budget.spendOnDetails(source.length + fields.size());
-            Map<String, List<JsonNode>> values = new HashMap<>();
-            fields.forEach(field -> values.put(field.sourcePath(), new ArrayList<>()));
-            gather("", Json.read(source), values);
+            Map<List<String>, List<JsonNode>> values =
+                    gather(source, fields.stream().map(SourceField::sourcePaths), budget);
             for (SourceField field : fields) {
                 show(field, values, into.get(i));
             }
@@ -43,9 +43,9 @@ record SourceValues(List<SourceField> fields, Budget budget) implements Detail {
         }
     }
 
-    private void show(SourceField field, Map<String, List<JsonNode>> values, ObjectNode hit) throws IOException {
+    private void show(SourceField field, Map<List<String>, List<JsonNode>> values, ObjectNode hit) throws IOException {
         ArrayNode list = hit.arrayNode();
-        for (JsonNode value : requireNonNull(values.get(field.sourcePath()))) {
+        for (JsonNode value : requireNonNull(values.get(field.sourcePaths()))) {
             budget.spendOnDetails(BYTES_PER_VALUE);
             JsonNode shown = field.render(value);
             if (shown != null) {
@@ -64,14 +64,27 @@ record SourceValues(List<SourceField> fields, Budget budget) implements Detail {
         }
     }
 
-    /** Adds what lies at each of the map's paths, with arrays taken apart. */
-    static void gather(String path, JsonNode json, Map<String, List<JsonNode>> values) {
+    /** For each list of paths, what lies at any of them, in the source's order and with arrays taken apart. */
+    static Map<List<String>, List<JsonNode>> gather(byte[] source, Stream<List<String>> wanted, Budget budget) {
+        Map<List<String>, List<JsonNode>> values = new HashMap<>();
+        Map<String, List<List<JsonNode>>> takers = new HashMap<>();
+        wanted.forEach(paths -> values.put(paths, new ArrayList<>()));
+        values.forEach((paths, list) -> {
+            budget.spendOnDetails(paths.size());
+            paths.forEach(path ->
+                    takers.computeIfAbsent(path, first -> new ArrayList<>()).add(list));
+        });
+        gather("", Json.read(source), takers);
+        return values;
+    }
+
+    private static void gather(String path, JsonNode json, Map<String, List<List<JsonNode>>> takers) {
         if (json.isArray()) {
-            json.forEach(element -> gather(path, element, values));
-        } else if (values.containsKey(path)) {
-            values.get(path).add(json);
+            json.forEach(element -> gather(path, element, takers));
+        } else if (takers.containsKey(path)) {
+            takers.get(path).forEach(list -> list.add(json));
         } else {
-            json.forEachEntry((name, member) -> gather(path.isEmpty() ? name : path + "." + name, member, values));
+            json.forEachEntry((name, member) -> gather(path.isEmpty() ? name : path + "." + name, member, takers));
         }
     }
 }

@@ -21,7 +21,7 @@ final class FunctionTranslator {
         for (int place = 0; place < asked.functions().size(); place++) {
             Query filter = asked.functions().get(place).filter();
             if (filter != null) {
-                filters.put(place, translator.unboosted(filter));
+                filters.put(place, translator.unboosted(filter, false));
             }
         }
         translator

@@ -17,6 +17,7 @@ import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.queries.Bool;
 import dev.shardlog.query.queries.BoolPrefix;
 import dev.shardlog.query.queries.Boost;
+import dev.shardlog.query.queries.Boosting;
 import dev.shardlog.query.queries.ConstantScore;
 import dev.shardlog.query.queries.DisMax;
 import dev.shardlog.query.queries.Enclosed;
@@ -94,6 +95,7 @@ public final class Translator {
         return switch (query) {
             case Bool bool -> BoolTranslator.translate(this, bool, scored);
             case Boost boosted -> boosted(boosted.factor(), () -> translate(boosted.query(), scored));
+            case Boosting boosting -> unboosted(boosting.withBoost(boost), scored);
             case ConstantScore constant -> constant(matching(constant.query()), scored);
             case DisMax any -> new DisMaxClause(translate(any.queries(), scored), any.tieBreaker());
             case Exists(String path) -> constant(ExistsTranslator.translate(this, scoped(path)), scored);
@@ -197,14 +199,14 @@ public final class Translator {
 
     /** Translates a query whose scores are thrown away, as those of a {@code constant_score}'s filter are. */
     public Clause matching(Query query) throws IOException {
-        return unboosted(DroppedBoosts.without(query));
+        return unboosted(DroppedBoosts.without(query), false);
     }
 
-    /** Translates without scores, and as if no boost were around. */
-    Clause unboosted(Query query) throws IOException {
+    /** Translates as if no boost were around. */
+    Clause unboosted(Query query, boolean scored) throws IOException {
         float outer = boost;
         boost = 1;
-        Clause clause = translate(query, false);
+        Clause clause = translate(query, scored);
         boost = outer;
         return clause;
     }

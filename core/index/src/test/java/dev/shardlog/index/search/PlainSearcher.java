@@ -22,6 +22,7 @@ import dev.shardlog.query.plan.Search;
 import dev.shardlog.query.queries.Bool;
 import dev.shardlog.query.queries.BoolPrefix;
 import dev.shardlog.query.queries.Boost;
+import dev.shardlog.query.queries.Boosting;
 import dev.shardlog.query.queries.ConstantScore;
 import dev.shardlog.query.queries.DisMax;
 import dev.shardlog.query.queries.Enclosed;
@@ -153,6 +154,7 @@ final class PlainSearcher {
             case TermPrefix prefix -> new PrefixQuery(new Term(scoped(prefix.path()), prefix.prefix()));
             case BoolPrefix _,
                     FunctionScore _,
+                    Boosting _,
                     PatternMatch _,
                     PhrasePrefix _,
                     QueryString _,

@@ -2,7 +2,6 @@ package dev.shardlog.query.hits;
 
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
-import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
@@ -21,14 +20,15 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * How to mark the query's words in one field.
  *
- * @param sourcePath where its values are in the source
+ * @param sourcePaths where its values are in the source
  * @param analysis null for a keyword
  * @param query null for the search's own
  * @param anyField whether words that the query seeks in other fields count too
  */
 public record Highlight(
         String path,
-        String sourcePath,
+        List<String> sourcePaths,
+        @Nullable String nullValue,
         @Nullable Analysis analysis,
         int ignoreAbove,
         @Nullable Query query,
@@ -100,7 +100,10 @@ public record Highlight(
                                 path,
                                 new Highlight(
                                         path,
-                                        parser.mapping().fields().containsKey(path) ? path : Mapping.parentOf(path),
+                                        field.options().values().stored() && !Json.flag(options, "force_source", false)
+                                                ? parser.mapping().sourcePathsOf(path)
+                                                : List.of(parser.mapping().sourcePathOf(path)),
+                                        field.options().values().nullValue(),
                                         parser.indexedBy(field),
                                         field.ignoreAbove(),
                                         query,

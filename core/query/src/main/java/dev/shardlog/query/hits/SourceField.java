@@ -13,8 +13,10 @@ import dev.shardlog.query.queries.QueryParser;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -22,7 +24,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 /**
  * One of a search's {@code fields}: values from the source, as their field has read them.
  *
- * @param sourcePath where they lie: at the field, or at its parent
+ * @param sourcePaths where they lie
  * @param ignoreAbove longer keywords are left out
  * @param emptyValue what an empty string stands for
  * @param scale that of a {@code scaled_float}, or 0
@@ -31,7 +33,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
  */
 public record SourceField(
         String path,
-        String sourcePath,
+        List<String> sourcePaths,
         FieldType type,
         int ignoreAbove,
         @Nullable Analysis normalizer,
@@ -46,14 +48,16 @@ public record SourceField(
     /** Those of a search's {@code fields}, and of its {@code stored_fields} that have {@code store}. */
     static List<SourceField> parse(QueryParser parser, JsonNode search) {
         List<JsonNode> listed = new ArrayList<>(Json.elements(search.path("fields")));
+        Set<String> stored = new LinkedHashSet<>();
         for (String pattern : Json.scalars("stored_fields", search.path("stored_fields"))) {
             parser.pathsOf(pattern).stream()
                     .filter(path -> {
                         Field field = parser.mapping().searchable(path);
                         return field != null && field.options().values().stored();
                     })
-                    .forEach(path -> listed.add(JsonNodeFactory.instance.stringNode(path)));
+                    .forEach(stored::add);
         }
+        stored.forEach(path -> listed.add(JsonNodeFactory.instance.stringNode(path)));
         Mapping mapping = parser.mapping();
         Map<String, SourceField> fields = new LinkedHashMap<>();
         for (JsonNode element : listed) {
@@ -71,7 +75,9 @@ public record SourceField(
                         path,
                         new SourceField(
                                 path,
-                                mapping.fields().containsKey(path) ? path : Mapping.parentOf(path),
+                                stored.contains(path)
+                                        ? mapping.sourcePathsOf(path)
+                                        : List.of(mapping.sourcePathOf(path)),
                                 field.type(),
                                 field.ignoreAbove(),
                                 mapping.normalizerOf(field),

@@ -45,6 +45,9 @@ public record SearchPlan(
     /** Stands for {@code indices_boost} once its aliases are resolved. */
     public static final String BOOSTS = "indices_boost.";
 
+    /** Marks a second search, whose queries are a request's within a few clauses of its own. */
+    public static final String WRAPS = "wraps.";
+
     private static final String QUERY = "query";
     private static final String POST_FILTER = "post_filter";
     private static final String SLICE = "slice";
@@ -55,7 +58,7 @@ public record SearchPlan(
 
     /** The members of a request that each index reads in its own way. */
     public static final List<String> KEYS = Stream.concat(
-                    Stream.of(QUERY, POST_FILTER, SLICE, MIN_SCORE, BOOSTS, HitDetails.RESCORE),
+                    Stream.of(QUERY, POST_FILTER, SLICE, MIN_SCORE, BOOSTS, WRAPS, HitDetails.RESCORE),
                     HitDetails.KEYS.stream())
             .toList();
 
@@ -77,6 +80,9 @@ public record SearchPlan(
     }
 
     public static Search.Scope scopeOf(QueryParser parser, String index, JsonNode queries) {
+        if (queries.has(WRAPS)) {
+            parser.allowWrapping();
+        }
         Query query = queries.has(QUERY) ? parser.parse(queries.get(QUERY)) : new MatchAll();
         JsonNode boost = queries.path(BOOSTS).path(parser.mapping().name());
         if (!boost.isMissingNode()) {

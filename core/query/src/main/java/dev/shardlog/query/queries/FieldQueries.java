@@ -42,6 +42,7 @@ final class FieldQueries {
     private final QueryAnalysis analysis;
     private final Set<String> booleans = new TreeSet<>();
     private int clauses;
+    private int mostClauses = Query.MAX_CLAUSES;
     private int patterns;
 
     FieldQueries(Mapping mapping, long nowMillis, QueryString.@Nullable Syntax syntax) {
@@ -86,8 +87,12 @@ final class FieldQueries {
         return clauses;
     }
 
+    void allowMoreClauses(int more) {
+        mostClauses += more;
+    }
+
     void countClause() {
-        if (++clauses > Query.MAX_CLAUSES) {
+        if (++clauses > mostClauses) {
             throw Failure.invalid("a query may have at most " + Query.MAX_CLAUSES + " clauses");
         }
     }

@@ -97,20 +97,6 @@ public record FunctionScore(
                 (float) Json.number(body, "min_score", 0));
     }
 
-    /** Reads a {@code boosting}, which is one weight for what its negative query finds. */
-    static Query parseBoosting(QueryParser parser, JsonNode body) {
-        Json.allow("boosting", body, "positive", "negative", "negative_boost", "boost");
-        Weighted demotion =
-                new Weighted(parser.parse(body.path("negative")), null, factorOf(body, "negative_boost", -1));
-        return new FunctionScore(
-                parser.parse(body.path("positive")),
-                List.of(demotion),
-                ScoreMode.FIRST,
-                BoostMode.MULTIPLY,
-                Float.MAX_VALUE,
-                0);
-    }
-
     /** The matches of a query that score this much. */
     public static Query atLeast(Query query, float minScore) {
         return new FunctionScore(query, List.of(), ScoreMode.FIRST, BoostMode.MULTIPLY, 1, minScore);
@@ -137,7 +123,7 @@ public record FunctionScore(
                 factorOf(json, "weight", 1));
     }
 
-    private static float factorOf(JsonNode json, String name, float otherwise) {
+    static float factorOf(JsonNode json, String name, float otherwise) {
         float factor = (float) Json.number(json, name, otherwise);
         if (factor < 0 || Float.isInfinite(factor)) {
             throw Failure.invalid("[" + name + "] must be a finite number from 0 up");

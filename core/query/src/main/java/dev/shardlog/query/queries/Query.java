@@ -9,6 +9,7 @@ public sealed interface Query
                 PhrasePrefix,
                 QueryString,
                 Boost,
+                Boosting,
                 ConstantScore,
                 DisMax,
                 Enclosed,

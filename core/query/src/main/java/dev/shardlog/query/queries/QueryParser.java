@@ -24,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class QueryParser {
     private static final int MAX_DEPTH = 20;
+    private static final int WRAPPING_CLAUSES = 16;
     private static final int MAX_WRAPPED_CHARS = 256 << 10;
 
     /** Reads a query of the form {@code {"KIND": {"PATH": OPTIONS}}}. */
@@ -129,6 +130,12 @@ public final class QueryParser {
         return fields.analysis().hasLeftUnread();
     }
 
+    /** Leaves room beyond the limits for what a second search puts around a request's queries. Call it before reading any. */
+    public void allowWrapping() {
+        depth--;
+        fields.allowMoreClauses(WRAPPING_CLAUSES);
+    }
+
     /** How many it has read so far. */
     public int clauses() {
         return fields.clauses();
@@ -167,7 +174,7 @@ public final class QueryParser {
 
     private Query parse(String kind, JsonNode body) {
         return switch (kind) {
-            case "boosting" -> Boost.around(FunctionScore.parseBoosting(this, body), body);
+            case "boosting" -> Boost.around(Boosting.parse(this, body), body);
             case "function_score" -> Boost.around(FunctionScore.parse(this, fields, body), body);
             case "match_bool_prefix" -> onField(kind, body, "query", BoolPrefix::parse);
             case "match_phrase_prefix" -> onField(kind, body, "query", PhrasePrefix::parse);
