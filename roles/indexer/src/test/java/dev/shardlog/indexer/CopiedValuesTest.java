@@ -64,7 +64,7 @@ class CopiedValuesTest {
         String field = "{'type':'long','copy_to':'n'}";
         String templated = "{'mappings':{'dynamic_templates':[{'t':{'match':'*','mapping':" + field
                 + "}}],'properties':{" + TARGET + "}}}";
-        rig.create("shop", json("{" + TARGET + "}"));
+        rig.create("shop", json("{'first':" + field + "," + TARGET + "}"));
 
         assertThatThrownBy(() ->
                         rig.await(rig.indexes.create("other", json(templated).getBytes(UTF_8))))

@@ -115,6 +115,13 @@ record DynamicTemplate(Map<String, String> conditions, Map<String, Map<String, F
         }
         Map<String, Field> named = new LinkedHashMap<>(fields);
         named.replaceAll((rest, field) -> field.withMultiFieldRenamed(NAME, name));
+        // As in OpenSearch, a date that names no format gets the one that was detected.
+        named.computeIfPresent(
+                "",
+                (rest, field) -> field.type() == FieldType.DATE
+                                && field.options().format() == null
+                        ? field.with(field.options().withFormat(guess.options().format()))
+                        : field);
         return named;
     }
 

@@ -55,6 +55,10 @@ public record Field(
     public static final Field DYNAMIC_DOUBLE =
             new Field(FieldType.DOUBLE, true, true, NO_LIMIT, null, Collections.emptyNavigableMap(), true, null);
 
+    /** What a string such as 2026/01/31 gets when no mapping names its field. */
+    public static final Field DYNAMIC_SLASHED_DATE =
+            of(FieldType.DATE).with(FieldOptions.NONE.withFormat("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis"));
+
     /** What {@code load} makes of dates among empty strings. Its mark tells it from one that a user has made lenient. */
     public static final Field LENIENT_DATE = FieldJson.parse(
             "",

@@ -88,6 +88,23 @@ public record FieldOptions(
         return with(copied, ignores() || values().completion() != null, shown);
     }
 
+    FieldOptions withFormat(@Nullable String other) {
+        return new FieldOptions(
+                searchAnalyzer,
+                normalizer,
+                copyTo,
+                scale,
+                other,
+                dynamic,
+                disabled,
+                withoutNorms,
+                copied,
+                late,
+                shown,
+                nesting,
+                reading);
+    }
+
     FieldOptions asFromStart() {
         return with(copied, false, shown);
     }

@@ -17,6 +17,9 @@ public record Shingles(Role role, int words) {
     /** The longest start of a shingle that is indexed. */
     public static final int PREFIX_CHARS = 20;
 
+    /** The multi-field that has the starts of shingles. */
+    public static final String OF_PREFIXES = "_index_prefix";
+
     /** Their names are stored. */
     public enum Role {
         WORDS,
@@ -32,11 +35,16 @@ public record Shingles(Role role, int words) {
         return new Shingles(Role.WORDS, words);
     }
 
+    /** The multi-field that joins so many words. */
+    public static String nameOf(int words) {
+        return "_" + words + "gram";
+    }
+
     /** The multi-fields that the field gets, by name. */
     Map<String, Shingles> others() {
-        Map<String, Shingles> others = new TreeMap<>(Map.of("_index_prefix", new Shingles(Role.PREFIXES, words)));
+        Map<String, Shingles> others = new TreeMap<>(Map.of(OF_PREFIXES, new Shingles(Role.PREFIXES, words)));
         for (int size = 2; size <= words; size++) {
-            others.put("_" + size + "gram", new Shingles(Role.SHINGLES, size));
+            others.put(nameOf(size), new Shingles(Role.SHINGLES, size));
         }
         return others;
     }

@@ -23,9 +23,15 @@ public record ValueOptions(
         boolean stored) {
     static final ValueOptions NONE = new ValueOptions(null, null, null, null, false);
 
+    private static String nullValueOf(String type, JsonNode value) {
+        return type.equals(FieldType.KEYWORD.label())
+                ? Json.term("null_value", value)
+                : Json.scalar("null_value", value);
+    }
+
     static ValueOptions parse(String type, JsonNode json) {
         return new ValueOptions(
-                json.hasNonNull("null_value") ? Json.scalar("null_value", json.get("null_value")) : null,
+                json.hasNonNull("null_value") ? nullValueOf(type, json.get("null_value")) : null,
                 json.has("ignore_malformed") ? Json.flag(json, "ignore_malformed", false) : null,
                 type.equals(Shingles.TYPE) ? Shingles.parse(json) : null,
                 type.equals(FieldType.COMPLETION.label()) ? Completion.parse(json) : null,

@@ -67,6 +67,9 @@ public final class Json {
 
     /** The term that a query means by a scalar. As in OpenSearch, a decimal is spelled as its double, so 42.50 is "42.5". */
     public static String term(String what, JsonNode json) {
+        if (json.isInt()) {
+            return Integer.toString(json.intValue());
+        }
         return json.isFloatingPointNumber() ? Double.toString(Double.parseDouble(json.asString())) : scalar(what, json);
     }
 
@@ -127,7 +130,9 @@ public final class Json {
             return MAPPER.createArrayNode()
                     .addAll(json.valueStream().map(Json::withRawDecimals).toList());
         }
-        return json.isBigDecimal() ? MAPPER.getNodeFactory().rawValueNode(new RawValue(json.asString())) : json;
+        return SpellingNodes.hasOwnSpelling(json)
+                ? MAPPER.getNodeFactory().rawValueNode(new RawValue(json.asString()))
+                : json;
     }
 
     public static boolean flag(JsonNode parent, String name, boolean otherwise) {
@@ -156,7 +161,7 @@ public final class Json {
         if (!parent.has(name)) {
             return otherwise;
         }
-        String text = scalar(name, parent.get(name));
+        String text = term(name, parent.get(name));
         if (!text.matches("[0-9]{1,10}") || Long.parseLong(text) > Integer.MAX_VALUE) {
             throw Failure.invalid("[" + name + "] must be a whole number from 0 up, not [" + text + "]");
         }

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -48,6 +49,7 @@ public final class DocumentWalker {
     /** Starts the reason of a rejection for a name that skips a nested object. */
     static final String THROUGH_NESTED = "a dotted name cannot lead through [";
 
+    private static final Pattern SLASHED_DATE = Pattern.compile("[0-9]{4}(/[0-9]{2}){2}( [0-9]{2}(:[0-9]{2}){2})?");
     private static final int MAX_TERM_BYTES = 32_766;
 
     /** Stands for the rules of a document that some rules have accepted already. */
@@ -373,11 +375,17 @@ public final class DocumentWalker {
             case VALUE_NUMBER_INT -> Field.DYNAMIC_LONG;
             case VALUE_NUMBER_FLOAT -> Field.DYNAMIC_DOUBLE;
             case VALUE_TRUE, VALUE_FALSE -> Field.of(FieldType.BOOLEAN);
-            default ->
-                Values.looksLikeDate(parser.getString()) && !isTooRare(parser.getString())
-                        ? Field.of(FieldType.DATE)
-                        : Field.DYNAMIC_TEXT;
+            default -> guess(parser.getString());
         };
+    }
+
+    private Field guess(String text) {
+        if (Values.looksLikeDate(text) && !isTooRare(text)) {
+            return Field.of(FieldType.DATE);
+        }
+        return hasPresentValues() && SLASHED_DATE.matcher(text).matches()
+                ? Field.DYNAMIC_SLASHED_DATE
+                : Field.DYNAMIC_TEXT;
     }
 
     /** Whether the release that logged the document did not know this form of a date. */

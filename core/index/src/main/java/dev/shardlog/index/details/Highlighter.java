@@ -14,9 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.uhighlight.Passage;
@@ -74,11 +73,8 @@ final class Highlighter implements Detail {
             Map<List<String>, List<JsonNode>> values = SourceValues.gather(
                     bytes, fields.stream().map(each -> each.field().sourcePaths()), budget);
             for (Prepared each : fields) {
-                String text = requireNonNull(values.get(each.field().sourcePaths())).stream()
-                        .flatMap(value ->
-                                Stream.ofNullable(value.isNull() ? each.field().nullValue() : value.asString()))
-                        .filter(value -> value.length() <= each.field().ignoreAbove())
-                        .collect(Collectors.joining(String.valueOf(WordFinder.SEPARATOR)));
+                String text = textOf(
+                        each.field(), requireNonNull(values.get(each.field().sourcePaths())));
                 for (Passage passage : text.isEmpty() ? List.<Passage>of() : passagesOf(each, text)) {
                     into.get(i)
                             .withObjectProperty("highlight")
@@ -133,5 +129,17 @@ final class Highlighter implements Detail {
         return marked.append(encoder.apply(text.substring(done, passage.getEndOffset())))
                 .toString()
                 .trim();
+    }
+
+    private String textOf(Highlight field, List<JsonNode> values) throws IOException {
+        StringJoiner joined = new StringJoiner(String.valueOf(WordFinder.SEPARATOR));
+        for (JsonNode value : values) {
+            String text = value.isNull() ? field.nullValue() : value.asString();
+            if (text != null && text.length() <= field.ignoreAbove() && joined.length() <= MAX_CHARS) {
+                joined.add(
+                        field.normalizer() == null ? text : SourceValues.normalized(field.normalizer(), text, budget));
+            }
+        }
+        return joined.toString();
     }
 }

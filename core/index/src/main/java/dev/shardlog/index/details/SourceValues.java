@@ -2,6 +2,7 @@ package dev.shardlog.index.details;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Budget;
@@ -53,15 +54,17 @@ record SourceValues(List<SourceField> fields, Budget budget) implements Detail {
                 list.add(
                         field.normalizer() == null
                                 ? shown
-                                : list.stringNode(budget.analysing(
-                                        shown.asString(),
-                                        () -> Analyzers.normalizeStored(field.normalizer(), shown.asString()))));
+                                : list.stringNode(normalized(field.normalizer(), shown.asString(), budget)));
             }
         }
         if (!list.isEmpty()) {
             // As in OpenSearch, they replace the same field's doc values.
             hit.withObjectProperty("fields").set(field.path(), list);
         }
+    }
+
+    static String normalized(Analysis normalizer, String keyword, Budget budget) throws IOException {
+        return budget.analysing(keyword, () -> Analyzers.normalizeStored(normalizer, keyword));
     }
 
     /** For each list of paths, what lies at any of them, in the source's order and with arrays taken apart. */

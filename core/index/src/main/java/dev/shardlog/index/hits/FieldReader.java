@@ -7,6 +7,7 @@ import dev.shardlog.index.columns.Bounds;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.store.BooleanRepeats;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.SearchColumn;
@@ -31,8 +32,8 @@ public final class FieldReader {
     private final ColumnReader column;
     private final @Nullable LongUnaryOperator convert;
 
-    /** The doubles of a dynamic number, if {@code column} has its longs. */
-    private final @Nullable ColumnReader reals;
+    /** The doubles of a dynamic number, if {@code column} has its longs, or a boolean's repeats. */
+    private final @Nullable ColumnReader more;
 
     private final @Nullable Long missing;
     private final Entries first = new Entries();
@@ -46,11 +47,11 @@ public final class FieldReader {
     private FieldReader(
             ColumnReader column,
             @Nullable LongUnaryOperator convert,
-            @Nullable ColumnReader reals,
+            @Nullable ColumnReader more,
             @Nullable Long missing) {
         this.column = column;
         this.convert = convert;
-        this.reals = reals;
+        this.more = more;
         this.missing = missing;
     }
 
@@ -65,7 +66,12 @@ public final class FieldReader {
             for (int number = 0; number < truths.length; number++) {
                 truths[number] = terms.termOf(number).equals(TRUE) ? 1 : 0;
             }
-            return new FieldReader(terms, number -> truths[(int) number], null, otherwise);
+            String repeats = BooleanRepeats.columnOf(field);
+            return new FieldReader(
+                    terms,
+                    number -> truths[(int) number],
+                    segment.mayHave(repeats) ? segment.column(repeats, false) : null,
+                    otherwise);
         }
         if (!column.mixedIn().contains(index)) {
             return new FieldReader(segment.column(field, column.hasTerms()), null, null, otherwise);
@@ -102,8 +108,8 @@ public final class FieldReader {
             for (int i = 0; convert != null && i < first.size; i++) {
                 first.values[i] = convert.applyAsLong(first.values[i]);
             }
-            if (reals != null) {
-                readAll(reals, some, second);
+            if (more != null) {
+                readAll(more, some, second);
             }
             join(some);
             batches.accept(joined);
@@ -143,8 +149,8 @@ public final class FieldReader {
             // A boolean's term numbers are in no order.
             bound = column.column().hasTerms() ? (highest ? 1 : 0) : convert.applyAsLong(bound);
         }
-        if (reals != null) {
-            Bounds others = reals.column().bounds();
+        if (more != null) {
+            Bounds others = more.column().bounds();
             bound = highest ? Math.max(bound, others.greatest(doc)) : Math.min(bound, others.least(doc));
         }
         return !bounds.hasGaps(doc) ? bound : highest ? Math.max(bound, none) : Math.min(bound, none);

@@ -21,7 +21,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.queries.spans.FieldMaskingSpanQuery;
+import org.apache.lucene.queries.spans.SpanNearQuery;
+import org.apache.lucene.queries.spans.SpanOrQuery;
 import org.apache.lucene.queries.spans.SpanQuery;
+import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.CollectionStatistics;
@@ -119,7 +123,7 @@ record GraphTranslator(Translator translator, boolean scored) {
     }
 
     /** They score as one word, which is as common as the commonest of them. */
-    private Clause synonyms(String path, List<String> words) throws IOException {
+    Clause synonyms(String path, List<String> words) throws IOException {
         SynonymQuery.Builder query = new SynonymQuery.Builder(translator.scoped(path));
         List<Term> terms = new ArrayList<>();
         Term commonest = null;
@@ -190,8 +194,41 @@ record GraphTranslator(Translator translator, boolean scored) {
         return terms;
     }
 
+    /** The terms of a lone position each score by themselves. */
+    Clause anyOrInOrder(NavigableMap<Integer, List<Term>> byPosition, int slop) throws IOException {
+        List<Term> last = byPosition.sequencedValues().getLast();
+        return byPosition.size() == 1 || last.isEmpty()
+                ? BoolClause.anyOf(
+                        last.stream()
+                                .map(term -> translator.termClause(term, 1, scored))
+                                .toList(),
+                        1)
+                : inOrder(byPosition, slop);
+    }
+
+    /** Words without gaps, and then any of the endings in another field, whose positions are the same. */
+    Clause endingElsewhere(String path, List<Analyzers.Word> words, String otherPath, List<String> endings)
+            throws IOException {
+        List<List<Term>> choices = new ArrayList<>(byPosition(path, words).values());
+        choices.add(new ArrayList<>());
+        for (String ending : endings) {
+            choices.getLast().add(translator.term(otherPath, ending, scored));
+        }
+        SpanQuery[] spans = choices.stream()
+                .map(terms ->
+                        new SpanOrQuery(terms.stream().map(SpanTermQuery::new).toArray(SpanQuery[]::new)))
+                .map(any -> new FieldMaskingSpanQuery(any, translator.scoped(path)))
+                .toArray(SpanQuery[]::new);
+        List<Term> all = choices.stream().flatMap(List::stream).toList();
+        return run(
+                new SpanNearQuery(spans, 0, true),
+                all.size(),
+                present(all.stream().distinct().toList()),
+                choices.stream().map(GraphTranslator::anyOf).toList());
+    }
+
     /** A phrase with a choice of terms at each position. */
-    Clause inOrder(NavigableMap<Integer, List<Term>> byPosition, int slop) throws IOException {
+    private Clause inOrder(NavigableMap<Integer, List<Term>> byPosition, int slop) throws IOException {
         MultiPhraseQuery.Builder query = new MultiPhraseQuery.Builder().setSlop(slop);
         byPosition.forEach((position, terms) -> query.add(terms.toArray(Term[]::new), position));
         List<Term> all = byPosition.values().stream().flatMap(List::stream).toList();

@@ -1,6 +1,5 @@
 package dev.shardlog.index.queries;
 
-import dev.shardlog.index.matching.BoolClause;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.store.Analyzers;
 import dev.shardlog.query.model.Statistics;
@@ -25,6 +24,10 @@ final class PhrasePrefixTranslator {
         if (words.isEmpty()) {
             return translator.translate(phrase.wordless(), scored);
         }
+        ShinglePhrase shingles = ShinglePhrase.of(phrase, words);
+        if (shingles != null) {
+            return shingles.unfinished(translator, asked.maxExpansions(), scored);
+        }
         IOFunction<List<Analyzers.Word>, Clause> inOrder =
                 path -> translate(translator, phrase.path(), path, phrase.slop(), asked.maxExpansions(), scored);
         Clause paths = !GraphTranslator.isNeededFor(words)
@@ -44,15 +47,8 @@ final class PhrasePrefixTranslator {
         GraphTranslator graph = new GraphTranslator(translator, scored);
         NavigableMap<Integer, List<Term>> terms = graph.byPosition(path, words);
         List<Term> endings = endings(translator, path, terms.sequencedValues().getLast(), mostEndings, scored);
-        if (terms.size() == 1 || endings.isEmpty()) {
-            return BoolClause.anyOf(
-                    endings.stream()
-                            .map(ending -> translator.termClause(ending, 1, scored))
-                            .toList(),
-                    1);
-        }
         terms.put(terms.lastKey(), endings);
-        return graph.inOrder(terms, slop);
+        return graph.anyOrInOrder(terms, slop);
     }
 
     private static List<Term> endings(Translator translator, String path, List<Term> prefixes, int most, boolean scored)

@@ -28,6 +28,10 @@ final class PhraseTranslator {
         if (words.isEmpty()) {
             return translator.translate(phrase.wordless(), scored);
         }
+        ShinglePhrase shingles = ShinglePhrase.of(phrase, words);
+        if (shingles != null) {
+            return shingles.whole(translator, scored);
+        }
         return GraphTranslator.isNeededFor(words)
                 ? new GraphTranslator(translator, scored).phrase(phrase, words)
                 : translate(translator, phrase.path(), words, phrase.slop(), scored);

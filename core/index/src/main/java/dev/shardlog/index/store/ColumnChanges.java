@@ -154,9 +154,29 @@ final class ColumnChanges implements LiveValues.Sink {
                 }
             }
             found.add(new Keywords(requireNonNull(target), names.of(path), field.indexed(), terms));
+            if (BooleanRepeats.areKept(requireNonNull(maker).mapping(), field)) {
+                writeRepeats(requireNonNull(target), path, terms);
+            }
         }
         for (Map.Entry<String, Field> other : field.fields().entrySet()) {
             write(path + "." + other.getKey(), other.getValue());
+        }
+    }
+
+    private void writeRepeats(Target at, String path, List<String> terms) {
+        String column = names.of(BooleanRepeats.columnOf(path));
+        // Few segments have the column, and the others need no room for it.
+        if (terms.size() > 1
+                || at.segment().isLoaded(column)
+                || at.segment().reader().getFieldInfos().fieldInfo(column) != null) {
+            BooleanRepeats booleans = new BooleanRepeats();
+            found.add(new Numbers(
+                    at,
+                    column,
+                    terms.stream()
+                            .filter(term -> booleans.isRepeat(path, term))
+                            .mapToLong(BooleanRepeats::numberOf)
+                            .toArray()));
         }
     }
 

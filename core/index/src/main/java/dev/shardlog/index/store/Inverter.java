@@ -1,5 +1,7 @@
 package dev.shardlog.index.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
@@ -54,6 +56,8 @@ final class Inverter implements TermMaker.Output, Closeable {
     private final IndexWriter writer;
     private final Map<Integer, Inverter> spaces = new TreeMap<>();
     private @Nullable DirectoryReader written;
+    private @Nullable Mapping ofDocument;
+    private BooleanRepeats booleans = new BooleanRepeats();
     private int doc;
     private long heapBytes;
 
@@ -87,7 +91,7 @@ final class Inverter implements TermMaker.Output, Closeable {
         fields.add(new StringField(Schema.SHARD, Schema.shardTerm(row.shard()).bytes(), Store.NO));
         fields.add(new SortedNumericDocValuesField(Schema.TIE, TieOrder.hash(row.id())));
         if (mapping != null && !scope.equals(Notes.INDEX)) {
-            names.enter(scope);
+            enter(scope, mapping);
             TermMaker maker = new TermMaker(mapping, TermMaker.Bounds.APPLIED, this);
             List<NestedObjects.Part> children = new ArrayList<>();
             maker.contain(() -> walk(mapping, Cut.join(row.skeleton(), text), maker, children));
@@ -104,6 +108,12 @@ final class Inverter implements TermMaker.Output, Closeable {
             }
         }
         endDocument();
+    }
+
+    private void enter(String scope, Mapping mapping) {
+        names.enter(scope);
+        ofDocument = mapping;
+        booleans = new BooleanRepeats();
     }
 
     /** Takes the document's own values, and lists its children. */
@@ -134,7 +144,7 @@ final class Inverter implements TermMaker.Output, Closeable {
 
     private void addChild(Row row, NestedObjects.Part child, TermMaker maker) throws IOException {
         fields.clear();
-        names.enter(row.scope());
+        enter(row.scope(), maker.mapping());
         fields.add(new StringField(Schema.INDEX, row.scope(), Store.NO));
         fields.add(new StringField(ChildSpace.PATH, names.of(child.path()), Store.NO));
         fields.add(new SortedNumericDocValuesField(Schema.TIE, TieOrder.hash(row.id())));
@@ -203,6 +213,9 @@ final class Inverter implements TermMaker.Output, Closeable {
     @Override
     public void keyword(String path, Field field, String term) {
         fields.addKeyword(names.of(path), field, term);
+        if (BooleanRepeats.areKept(requireNonNull(ofDocument), field) && booleans.isRepeat(path, term)) {
+            number(BooleanRepeats.columnOf(path), field, BooleanRepeats.numberOf(term));
+        }
     }
 
     @Override

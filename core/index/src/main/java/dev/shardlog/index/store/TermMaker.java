@@ -85,6 +85,10 @@ final class TermMaker implements DocumentWalker.Sink {
         this.output = output;
     }
 
+    Mapping mapping() {
+        return mapping;
+    }
+
     /** Makes all the terms of a source that fits the mapping, only to count them. */
     static TermMaker tried(Mapping mapping, byte[] source, Bounds bounds) {
         TermMaker maker = new TermMaker(mapping, bounds, Output.NOWHERE);

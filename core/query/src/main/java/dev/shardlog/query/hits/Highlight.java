@@ -30,6 +30,7 @@ public record Highlight(
         List<String> sourcePaths,
         @Nullable String nullValue,
         @Nullable Analysis analysis,
+        @Nullable Analysis normalizer,
         int ignoreAbove,
         @Nullable Query query,
         boolean anyField,
@@ -104,7 +105,8 @@ public record Highlight(
                                                 ? parser.mapping().sourcePathsOf(path)
                                                 : List.of(parser.mapping().sourcePathOf(path)),
                                         field.options().values().nullValue(),
-                                        parser.indexedBy(field),
+                                        field.type() == FieldType.TEXT ? parser.indexedBy(field) : null,
+                                        parser.mapping().normalizerOf(field),
                                         field.ignoreAbove(),
                                         query,
                                         anyField,

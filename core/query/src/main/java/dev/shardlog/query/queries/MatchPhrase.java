@@ -1,23 +1,39 @@
 package dev.shardlog.query.queries;
 
 import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Shingles;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** The words of the text in their order, give or take {@code slop} moves. */
+/**
+ * The words of the text in their order, give or take {@code slop} moves.
+ *
+ * @param shingles null unless the field is part of a {@code search_as_you_type}
+ */
 @WireName("MatchPhrase")
-public record MatchPhrase(String path, Analysis analysis, String text, int slop, Query wordless) implements Query {
+public record MatchPhrase(
+        String path,
+        Analysis analysis,
+        String text,
+        int slop,
+        Query wordless,
+        @Nullable Shingles shingles) implements Query {
     static Query parse(FieldQueries fields, String path, JsonNode json) {
         MatchOptions.allow("match_phrase", json, List.of(), "slop");
         return on(fields, path, MatchOptions.parse(json, false));
     }
 
     static Query on(FieldQueries fields, String path, MatchOptions options) {
+        Field field = fields.mapping().searchable(path);
+        Shingles shingles = field == null ? null : field.options().values().shingles();
         return options.onField(
                 fields,
                 path,
-                analysis -> new MatchPhrase(path, analysis, options.text(), options.slop(), options.wordless()));
+                analysis ->
+                        new MatchPhrase(path, analysis, options.text(), options.slop(), options.wordless(), shingles));
     }
 
     @Override
