@@ -10,6 +10,6 @@
 | A keyword's `null_value` of `42.50` was not `42.5` | It was read as a document's value is | It is read as a query's is |
 | The whole number `-0` in a pattern or a query string was `0` | Only decimals kept their spelling | `SpellingNodes` keeps this one too |
 
-**Tests.** `RepeatedBooleansTest`, and the index `spelled` in `typing.txt`, beside OpenSearch.
+**Tests.** `RepeatedBooleansTest`, and the index `slashed` in `typing.txt`, beside OpenSearch.
 
 **Cost.** The first two hold only in an index that 0.6.0 created, or replicas would differ. A field whose first value is `2026/01/31` now rejects what is no date, as in OpenSearch. `load` still makes it text. A repeated boolean takes a number's room.

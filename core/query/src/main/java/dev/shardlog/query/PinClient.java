@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens, finds and closes {@linkplain PinMessages pins}. It lives on a loop. */
 final class PinClient {
     private static final Duration LONGEST_KEEP = Duration.ofDays(1);
+    private static final Duration TELLING_PAUSE = Duration.ofSeconds(1);
     private static final int MOST_IDS = 1000;
 
     /** What a silent indexer has ends by itself, so closing waits no longer for one. */
@@ -51,7 +52,7 @@ final class PinClient {
         }
     }
 
-    private final Access access;
+    final Access access;
     private final Scatter scatter;
     private final ReplicaSelector indexers;
 
@@ -183,6 +184,15 @@ final class PinClient {
                     return access.persist(() -> indexers.call(id.home(), request));
                 })
                 .exceptionallyCompose(PinClient::relabel);
+    }
+
+    /** Goes on trying while the home is silent, for as long as a pin can live. */
+    CompletableFuture<Done> tellHome(PinId id, Request<Done> request) {
+        long startNs = access.loop.nowNs();
+        return access.loop.retry(
+                TELLING_PAUSE,
+                () -> !access.loop.hasElapsed(startNs, LONGEST_KEEP),
+                () -> indexers.call(id.home(), request));
     }
 
     /** @param ids {@code _all} stands for all of the token's */

@@ -26,11 +26,13 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Scrolling {
     private final Loop loop;
     private final PinClient pins;
+    private final ScrollCursors cursors;
     private final Searching searching;
 
     Scrolling(Loop loop, PinClient pins, Searching searching) {
         this.loop = loop;
         this.pins = pins;
+        this.cursors = new ScrollCursors(pins);
         this.searching = searching;
     }
 
@@ -64,7 +66,8 @@ public final class Scrolling {
      */
     public CompletableFuture<JsonReply> next(
             String id, @Nullable String keepAlive, SearchParameters parameters, Principal caller) {
-        return pins.recall(parameters.token(), PinId.parse(PinId.SCROLL, id), PinClient.keepMillis("scroll", keepAlive))
+        return cursors.recall(
+                        parameters.token(), PinId.parse(PinId.SCROLL, id), PinClient.keepMillis("scroll", keepAlive))
                 .thenCompose(pin -> {
                     if (!caller.mayUseAll(pin.memo().names())) {
                         throw PinMessages.missing();
@@ -83,7 +86,7 @@ public final class Scrolling {
     private final class Page {
         private final PinClient.Pin pin;
         private final PinMessages.Cursor before;
-        private final long attempt = loop.random().nextLong();
+        private final PinMessages.Cursor reserved;
         private PinMessages.Cursor after;
         /** If so, its hits and their order owe nothing to analysers. */
         private boolean matchesAll;
@@ -91,7 +94,8 @@ public final class Scrolling {
         Page(PinClient.Pin pin) {
             this.pin = pin;
             this.before = pin.cursor();
-            this.after = before;
+            this.reserved = cursors.reservationOf(pin, loop.random().nextLong());
+            this.after = reserved.freed();
         }
 
         CompletableFuture<JsonReply> run(SearchParameters parameters) {
@@ -99,19 +103,8 @@ public final class Scrolling {
                     .searchPinned(pin, parameters, pin.memo().search(), this::adapt)
                     .thenCompose(
                             reply -> (matchesAll ? Done.now() : pins.requireSameAnalyses(pin)).thenApply(same -> reply))
-                    .thenCompose(reply -> pins.askHome(
-                                    pin.id(),
-                                    new PinMessages.Advance(
-                                            parameters.token(), pin.id().key(), after))
-                            .handle((done, error) -> {
-                                if (error == null) {
-                                    return reply;
-                                }
-                                // If the cursor may have moved, a repeated request would skip this page.
-                                throw Failure.of(error).kind() == Failure.Kind.CONFLICT
-                                        ? Failure.retryable("another request has taken this page of the scroll")
-                                        : PinMessages.missing();
-                            }));
+                    .thenCompose(reply -> cursors.move(parameters.token(), pin.id(), reserved, after)
+                            .thenApply(moved -> reply));
         }
 
         private SearchRequest adapt(SearchRequest request) {
@@ -142,7 +135,7 @@ public final class Scrolling {
                         pin.memo().indexes().get(best.getLast().part().scope()),
                         hit.document().id());
             }
-            after = new PinMessages.Cursor(before.pages() + 1, attempt, keys, last, summary);
+            after = reserved.movedTo(keys, last, summary);
         }
     }
 }

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** An indexer's loop and network, with the faults of {@link Rig#slowWorkers} and {@link Rig#tamper}. */
+/** An indexer's loop and network, with the faults that its {@link Rig} asks for. */
 record Faulty(Rig rig, SimNode node) implements Loop, Network {
     private static final Duration SLOW_TASK = Duration.ofMillis(1200);
 
@@ -41,7 +41,13 @@ record Faulty(Rig rig, SimNode node) implements Loop, Network {
 
     @Override
     public <Q extends Request<R>, R> void serveInParts(Class<Q> type, Handler<Q, R> handler) {
-        node.network().serveInParts(type, handler);
+        node.network().<Q, R>serveInParts(type, (request, earlyParts) -> {
+            if (rig.losesRequest.test(request)) {
+                return new CompletableFuture<>();
+            }
+            CompletableFuture<R> answer = handler.answer(request, earlyParts);
+            return rig.losesAnswerTo.test(request) ? new CompletableFuture<>() : answer;
+        });
     }
 
     @Override

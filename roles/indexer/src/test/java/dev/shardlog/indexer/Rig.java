@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -92,6 +93,12 @@ final class Rig {
 
     /** Sees each answer that an indexer gets, with its sender's name, and may damage it. */
     BiConsumer<String, Object> tamper = (from, answer) -> {};
+
+    /** Which requests to indexers never arrive. */
+    Predicate<Object> losesRequest = request -> false;
+
+    /** Which of them arrive, but are never answered. */
+    Predicate<Object> losesAnswerTo = request -> false;
 
     /** Sees each read of the log by a replay, and may replace it. */
     UnaryOperator<CompletableFuture<LogSource.Slice>> replayed = read -> read;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.SearchParameters;
+import dev.shardlog.query.messages.PinMessages;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.testkit.SimNode;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -160,6 +162,50 @@ class ScrollTest {
         }
         assertThat(failures).isEqualTo(2);
         assertThat(hits).hasSize(2 * PRODUCTS).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPageCanBeAskedForAgainIfItsHomeFellSilentAsTheCursorMoved(boolean arrives) {
+        JsonNode first = start("{'size':200}");
+        rig.losesRequest = request -> !arrives && request instanceof PinMessages.Advance;
+        rig.losesAnswerTo = PinMessages.Advance.class::isInstance;
+
+        assertUnavailable(first);
+
+        rig.world.runFor(Duration.ofSeconds(15));
+        rig.losesRequest = request -> false;
+        rig.losesAnswerTo = request -> false;
+        assertAreAllHits(first, next(first, ""), next(first, ""));
+    }
+
+    @Test
+    void aPageIsNotRepeatedWhileItsHomeHasNotHeardThatItWasGiven() {
+        JsonNode first = start("{'size':200}");
+        AtomicInteger steps = new AtomicInteger();
+        rig.losesRequest = request -> request instanceof PinMessages.Advance && steps.incrementAndGet() > 1;
+        JsonNode second = rig.await(rig.client
+                .scrolling()
+                .next(first.get("_scroll_id").asString(), "10m", SearchParameters.NONE, Principal.CLUSTER));
+
+        assertUnavailable(first);
+        rig.world.runFor(Duration.ofSeconds(50));
+        assertMissing(first, "");
+
+        rig.losesRequest = request -> false;
+        rig.world.runFor(Duration.ofSeconds(15));
+        assertAreAllHits(first, second, next(first, ""));
+    }
+
+    private void assertUnavailable(JsonNode page) {
+        assertThatThrownBy(() -> next(page, "")).hasFieldOrPropertyWithValue("kind", Failure.Kind.RETRYABLE);
+    }
+
+    private static void assertAreAllHits(JsonNode... pages) {
+        assertThat(List.of(pages))
+                .flatMap(page -> page.at("/hits/hits").values())
+                .hasSize(2 * PRODUCTS)
+                .doesNotHaveDuplicates();
     }
 
     @Test

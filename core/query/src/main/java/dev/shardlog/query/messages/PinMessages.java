@@ -62,11 +62,33 @@ public final class PinMessages {
     /**
      * How far a scroll has come.
      *
+     * @param pages rises by one when a page is reserved, and again when it is given or freed
      * @param attempt random, so that a repeated {@link Advance} is told from a rival one
      * @param summary the total and the best score of the first page, as JSON
+     * @param reservedMicros when the attempt reserved the next page, which no other may take meanwhile; null if that is free
      */
-    public record Cursor(long pages, long attempt, List<Key> after, Paging.@Nullable Resume last, byte[] summary) {
-        public static final Cursor START = new Cursor(0, 0, List.of(), null, new byte[0]);
+    public record Cursor(
+            long pages,
+            long attempt,
+            List<Key> after,
+            Paging.@Nullable Resume last,
+            byte[] summary,
+            @Nullable Long reservedMicros) {
+        public static final Cursor START = new Cursor(0, 0, List.of(), null, new byte[0], null);
+
+        public Cursor reservedBy(long by, long nowMicros) {
+            return new Cursor(pages + 1, by, after, last, summary, nowMicros);
+        }
+
+        /** What follows a reservation whose page the client gets. */
+        public Cursor movedTo(List<Key> keys, Paging.@Nullable Resume hit, byte[] ofFirstPage) {
+            return new Cursor(pages + 1, attempt, keys, hit, ofFirstPage, null);
+        }
+
+        /** What follows any other reservation. */
+        public Cursor freed() {
+            return movedTo(after, last, summary);
+        }
     }
 
     /** Renews a pin, and stores its memo if one is given. */
@@ -75,7 +97,7 @@ public final class PinMessages {
 
     public record Kept(@Nullable Memo memo, Cursor cursor) {}
 
-    /** Fails as {@code CONFLICT} if another request has taken that page. */
+    /** Fails as {@code CONFLICT} if another request has taken or reserved that page. */
     @WireName("indexer.advance-pin")
     public record Advance(String token, String key, Cursor cursor) implements Request<Done> {}
 
