@@ -1,5 +1,6 @@
 package dev.shardlog.host;
 
+import dev.shardlog.runtime.HeapPool;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
@@ -34,6 +35,9 @@ final class ConnectionLimit {
 
     /** Room for the largest frame of a client, however small the heap. */
     private static final long LEAST_BYTES = 48 << 20;
+
+    /** While the process's pool brims, it keeps one part in this many of its limit. */
+    private static final int PART_KEPT = 8;
 
     /** What a connection is to its listener. */
     enum Use {
@@ -72,7 +76,8 @@ final class ConnectionLimit {
             list(strangers, use == Use.STRANGER);
             heavySinceNs = heavy.contains(this) ? heavySinceNs : clockNs.getAsLong();
             list(heavy, heldBytes > HEAVY_BYTES);
-            while (totalBytes > limitBytes && closeOne(heavy.isEmpty() ? leastNeeded() : heavyToClose())) {}
+inPool.hold(totalBytes);
+            while (totalBytes > mostBytes() && closeOne(heavy.isEmpty() ? leastNeeded() : heavyToClose())) {}
         }
 
         private void unlistAsBusy() {
@@ -81,7 +86,7 @@ final class ConnectionLimit {
 
         /** Whether requests in progress, which are never closed, leave little room for other connections. */
         boolean isCrowded() {
-            return busyBytes >= CROWDED * limitBytes || busy.size() >= CROWDED * mostSeats;
+            return busyBytes >= CROWDED * mostBytes() || busy.size() >= CROWDED * mostSeats;
         }
 
         private void list(SequencedSet<Seat> list, boolean belongs) {
@@ -98,6 +103,7 @@ final class ConnectionLimit {
                 left = true;
                 count--;
                 totalBytes -= bytes;
+inPool.hold(totalBytes);
                 unlistAsBusy();
                 idle.remove(this);
                 strangers.remove(this);
@@ -113,6 +119,8 @@ final class ConnectionLimit {
     private final SequencedSet<Seat> strangers = new LinkedHashSet<>();
     private final SequencedSet<Seat> idle = new LinkedHashSet<>();
     private final Set<Seat> busy = new HashSet<>();
+private HeapPool pool = HeapPool.unlimited();
+private HeapPool.Share inPool = pool.share(0);
     private long busyBytes;
     private long mostSeats;
     private int count;
@@ -131,6 +139,17 @@ final class ConnectionLimit {
                 () -> (long) (partOfFiles * system.getMaxFileDescriptorCount()),
                 Math.max(LEAST_BYTES, Runtime.getRuntime().maxMemory() / 8),
                 loop::nowNs);
+    }
+
+    /** Call it before the first connection. */
+    ConnectionLimit countedIn(HeapPool shared) {
+        pool = shared;
+        inPool = shared.share(0);
+        return this;
+    }
+
+    private long mostBytes() {
+        return pool.isBrimming() ? limitBytes / PART_KEPT : limitBytes;
     }
 
     /** Seats a new connection as a stranger. If nobody else can make room, it is closed. */

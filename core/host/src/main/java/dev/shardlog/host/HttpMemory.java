@@ -1,5 +1,7 @@
 package dev.shardlog.host;
 
+import java.util.function.BooleanSupplier;
+import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -27,6 +29,7 @@ final class HttpMemory {
             this.overdueAtNs = loop.nowNs() + grace.toNanos();
             this.eviction = eviction;
             awaitingClients.add(this);
+ watch.request();
             return this;
         }
 
@@ -41,31 +44,51 @@ final class HttpMemory {
     /** While the process's pool is full, it still takes one part in this many of its limit, and small requests. */
     private static final int PART_KEPT = 4;
 
+    /** The same, however far the pool is overdrawn. */
+    private static final int PART_ALWAYS_KEPT = 16;
+
     private static final int SMALL_BYTES = 64 << 10;
+    private static final Duration WATCH_PERIOD = Duration.ofSeconds(1);
 
     private final Loop loop;
     private final long limitBytes;
+private final HeapPool pool;
     private final HeapPool.Share inPool;
+private final Trigger watch;
     private final Set<Share> awaitingClients = new LinkedHashSet<>();
     private long heldBytes;
 
     HttpMemory(Loop loop, HttpServer.Limits limits) {
         this.loop = loop;
         this.limitBytes = limits.heldBytes();
-        this.inPool = limits.pool().share(0);
+        this.pool = limits.pool();
+ this.inPool = pool.shareOfRequests(0);
+ this.watch = new Trigger(loop, WATCH_PERIOD, this::relievePool);
     }
 
-    /** Whether that many more bytes fit, after evicting overdue shares as needed. Anything fits while nothing is held. */
+    /** The node's own jobs may be waiting for what slow clients hold. */
+    private void relievePool() {
+        evictUntil(() -> !pool.isBrimming());
+        if (!awaitingClients.isEmpty()) {
+            watch.request();
+        }
+    }
+
+    /** Whether that many more bytes fit, after evicting overdue shares as needed. While nothing is held, the limit is the pool's. */
     boolean makeRoom(long bytes) {
-        if (!fits(bytes)) {
+        evictUntil(() -> fits(bytes));
+        return fits(bytes);
+    }
+
+    private void evictUntil(BooleanSupplier enough) {
+        if (!enough.getAsBoolean()) {
             for (Share share : List.copyOf(awaitingClients)) {
-                if (!fits(bytes) && loop.nowNs() - share.overdueAtNs >= 0) {
+                if (!enough.getAsBoolean() && loop.nowNs() - share.overdueAtNs >= 0) {
                     share.release();
                     share.eviction.run();
                 }
             }
         }
-        return fits(bytes);
     }
 
     /** Counts the bytes, whether or not they fit. */
@@ -77,9 +100,9 @@ final class HttpMemory {
 
     private boolean fits(long bytes) {
         long all = heldBytes + bytes;
-        return bytes == 0
-                || heldBytes == 0
-                || (all <= limitBytes
-                        && (all <= limitBytes / PART_KEPT || bytes <= SMALL_BYTES || inPool.hasRoomFor(bytes)));
+if (bytes == 0 || all <= limitBytes / PART_ALWAYS_KEPT) { return true; }
+if (heldBytes > 0 && all > limitBytes) { return false; }
+if (bytes <= SMALL_BYTES) { return !pool.isBrimming(); }
+return heldBytes == 0 || all <= limitBytes / PART_KEPT ? pool.mayOverdraw(bytes) : inPool.hasRoomFor(bytes);
     }
 }

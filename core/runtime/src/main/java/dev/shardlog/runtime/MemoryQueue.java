@@ -11,8 +11,8 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands out a budget of bytes, in the order of asking. Any amount fits while nothing is out, so nobody waits for ever. Its
- * users bound how many of them wait. It lives on a loop.
+ * Hands out a budget of bytes, in the order of asking. While nothing is out, any amount fits that its pool can bear, and
+ * any other is refused as {@code OVERLOADED}, so nobody waits for ever. Its users bound how many of them wait. It lives on a loop.
  */
 public final class MemoryQueue {
     /** Bytes that are out, until {@link #release}. */
@@ -36,12 +36,8 @@ public final class MemoryQueue {
             grantedBytes -= freed;
             inPool.hold(grantedBytes);
             bytes -= freed;
-            while (!waiting.isEmpty() && fits(waiting.element().bytes())) {
-                Waiter first = waiting.remove();
-                Grant grant = new Grant(first.bytes());
-                loop.execute(() -> first.turn().complete(grant));
-            }
-        }
+admitWaiting();
+}
 
         public boolean isWaitedFor() {
             return bytes > 0 && !waiting.isEmpty();
@@ -52,12 +48,13 @@ public final class MemoryQueue {
     public record Held<T>(T value, Grant grant) {}
 
     /** One part in this many of the limit is its floor in the pool. */
-    private static final int PART_KEPT = 12;
+    private static final int PART_KEPT = 24;
 
     private record Waiter(long bytes, CompletableFuture<Grant> turn) {}
 
     private final Loop loop;
     private final long limitBytes;
+    private final HeapPool pool;
     private final HeapPool.Share inPool;
     private final Queue<Waiter> waiting = new ArrayDeque<>();
     private long grantedBytes;
@@ -68,9 +65,19 @@ public final class MemoryQueue {
 
     /** One that hands out less while a pool is short. */
     public MemoryQueue(Loop loop, long limitBytes, HeapPool pool) {
+        this(loop, limitBytes, pool, limitBytes / PART_KEPT);
+    }
+
+    private MemoryQueue(Loop loop, long limitBytes, HeapPool pool, long floorBytes) {
         this.loop = loop;
         this.limitBytes = limitBytes;
-        this.inPool = pool.share(limitBytes / PART_KEPT);
+        this.pool = pool;
+        this.inPool = pool.shareOfRequests(floorBytes);
+    }
+
+    /** The same with no floor, for work that seldom runs and that is tried again. */
+    public static MemoryQueue withoutFloor(Loop loop, long limitBytes, HeapPool pool) {
+        return new MemoryQueue(loop, limitBytes, pool, 0);
     }
 
     /** Null if it would have to wait. Asking for nothing, or for less, never does. */
@@ -85,7 +92,25 @@ public final class MemoryQueue {
         }
         Waiter waiter = new Waiter(bytes, new CompletableFuture<>());
         waiting.add(waiter);
+        admitWaiting();
         return waiter.turn();
+    }
+
+    private void admitWaiting() {
+        while (!waiting.isEmpty()) {
+            Waiter first = waiting.element();
+            if (fits(first.bytes())) {
+                Grant grant = new Grant(first.bytes());
+                loop.execute(() -> first.turn().complete(grant));
+            } else if (grantedBytes == 0) {
+                Failure full = new Failure(
+                        Failure.Kind.OVERLOADED, "it waits for memory: the heap has no room for " + first.bytes() + " more bytes");
+                loop.execute(() -> first.turn().completeExceptionally(full));
+            } else {
+                return;
+            }
+            waiting.remove();
+        }
     }
 
     /** Runs a step once there is room for it, and keeps the room until it has ended. */
@@ -128,6 +153,6 @@ public final class MemoryQueue {
     }
 
     private boolean fits(long bytes) {
-        return grantedBytes == 0 || (grantedBytes + bytes <= limitBytes && inPool.hasRoomFor(bytes));
+        return grantedBytes == 0 ? inPool.hasRoomFor(bytes) || pool.mayOverdraw(bytes) : grantedBytes + bytes <= limitBytes && inPool.hasRoomFor(bytes);
     }
 }

@@ -148,7 +148,7 @@ public final class Gateway implements HttpServer.Handler {
         this.tokens = new TokenBook(isClusterToken, metadata);
         this.offload = new Offload(loop);
         this.log = RequestLog.silent(loop);
-        this.gzip = new Gzip(LIMITS);
+        this.gzip = new Gzip(LIMITS.countedIn(search.documents().memory().pool()));
         this.routes = new RouteTable(gzip);
         this.arrivals = new Arrivals(loop, metadata);
         this.archive = new ArchiveWaits(loop, metadata);

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway;
 
+import dev.shardlog.runtime.HeapPool;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,13 +44,28 @@ class WorkerSharesTest {
             new Class<?>[] {Loop.class},
             (proxy, method, arguments) ->
                     method.getReturnType() == Worker.class ? heldWorker() : method.invoke(node, arguments)));
-    private final RouteTable routes = new RouteTable(new Gzip(Gateway.LIMITS));
+private final HeapPool pool = new HeapPool(1L << 30);
+    private final RouteTable routes = new RouteTable(new Gzip(Gateway.LIMITS.countedIn(pool)));
 
     WorkerSharesTest() {
         RouteTable.Endpoint echo = call -> CompletableFuture.completedFuture(Replies.json(200, call.body()));
         routes.add(Permission.METRICS, "GET /metrics", echo);
         routes.addWithBody(Permission.READ, "POST /{index}/_search", echo);
         routes.addWithBody(Permission.WRITE, "POST /{index}/_append", echo);
+    }
+
+    @Test
+    void anInflatedBodyTakesOfThePoolUntilItIsAnswered() throws IOException {
+        CompletableFuture<Reply> answer = new CompletableFuture<>();
+        routes.addWithBody(Permission.WRITE, "POST /_bulk", call -> answer);
+        long free = pool.freeBytes();
+
+        var _ = send("a", "POST /_bulk", gzip(" ".repeat(1 << 20), 1));
+        finish(0);
+        assertThat(free - pool.freeBytes()).isGreaterThanOrEqualTo(1 << 20);
+
+        answer.complete(Replies.json(200, new byte[0]));
+        assertThat(pool.freeBytes()).isEqualTo(free);
     }
 
     @Test

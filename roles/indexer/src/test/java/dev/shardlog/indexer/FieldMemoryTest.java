@@ -282,7 +282,6 @@ class FieldMemoryTest {
     }
 
     @Test
-    @KnownBug(id = "crash-4", failsWith = "what waits after the restart")
     void aRestartWithTheSameHeapSetsNothingMoreAside() {
         Rig rig = start(1, LITTLE_BYTES);
         for (int index = 0; index < 22; index++) {

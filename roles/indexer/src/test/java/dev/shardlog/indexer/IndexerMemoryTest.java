@@ -1,5 +1,10 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.indexer.resources.FieldMemory;
+import dev.shardlog.documents.mapping.Capacity;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,11 +26,16 @@ class IndexerMemoryTest {
     private static final int PRODUCTS = 6_000;
     private static final String ALL = "{\"match_all\":{}}";
 
-    private final Rig rig = new Rig(1, 2, 1, 1, 2);
-    private final HeapPool pool;
+    private Rig rig;
+    private HeapPool pool;
     private long mostHeld;
 
     IndexerMemoryTest() {
+        start(1);
+    }
+
+    private void start(long seed) {
+        rig = new Rig(seed, 2, 1, 1, 2);
         rig.tuning = IndexerTuning.forMachine(HEAP, HEAP, 4);
         pool = rig.startAll().indexers.get("indexer-1").heap();
         rig.create(
@@ -56,23 +66,43 @@ class IndexerMemoryTest {
                 .isLessThanOrEqualTo(heap * 2 / 3);
     }
 
-    /** Merges and requests' bodies do not wait for the pool, so only this would bound every load. */
-    @Test
-    @KnownBug(id = "crash-4", failsWith = "the limits together")
-    void anIndexersLimitsAddUpToLessThanItsHeap() {
-        long heap = 1L << 30;
-        IndexerTuning tuning = IndexerTuning.forMachine(heap, heap * 2 / 3, 4);
-        assertThat(3 * tuning.bufferBytes()
-                        + tuning.cacheBytes()
-                        + tuning.searchBytes()
-                        + tuning.fieldBytes()
-                        + tuning.changedBytes())
-                .as("the limits together")
+    /**
+     * Fields alone may need three quarters of the heap, so the other limits fall as the pool fills. They are added up where they have
+     * fallen furthest, and where requests still have the most.
+     */
+    @ParameterizedTest
+    @ValueSource(longs = {247, 256, 371, 512, 1024, 4096, 6144, 65_536})
+    void anIndexersLimitsAddUpToLessThanItsHeap(long mebibytes) {
+        long heap = mebibytes << 20;
+        IndexerTuning tuning = IndexerTuning.forMachine(heap, heap, 4);
+        HeapPool shared = new HeapPool(tuning.poolBytes());
+        long pagesOutcomesChangesAndSkipped = tuning.bufferBytes() * (3 + 2 + 2 + 2) / 4;
+        long unasked = HeapPool.idleBytesIn(heap) + pagesOutcomesChangesAndSkipped;
+        long connections = Math.max(48 << 20, heap / 8) / 8;
+        long floors = tuning.bufferBytes() / 4 + tuning.cacheBytes() / 16 + tuning.changedBytes() / 16 + connections;
+
+        assertThat(unasked + floors + shared.keptForRequestsBytes() + new FieldMemory(tuning.fieldBytes()).mostBytes())
+                .as("the limits beside the most fields")
                 .isLessThan(heap);
+        assertThat(unasked + tuning.poolBytes() + shared.brimBytes()).as("the limits beside the most requests").isLessThan(heap);
     }
 
     @Test
-    void everyKindOfLoadAtOnceFitsTheHeapAndGetsDone() {
+    @KnownBug(id = "crash-4", failsWith = "the most mappings beside full segments")
+    void theMostMappingsFitASmallHeapBesideItsFields() {
+        long heap = 256 << 20;
+        FieldMemory fields = new FieldMemory(IndexerTuning.forMachine(heap, heap, 4).fieldBytes());
+
+        assertThat(HeapPool.idleBytesIn(heap) + 1_500 * fields.freeFields() + 400L * Capacity.MAX_FIELDS)
+                .as("the most mappings beside full segments")
+                .isLessThan(heap);
+    }
+
+    @Tag("slow")
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24})
+    void everyKindOfLoadAtOnceFitsTheHeapAndGetsDone(long seed) {
+        start(seed);
         String fits = "{\"price\":1,\"fits\":\"" + "x".repeat(1500) + "\"}";
         write(PRODUCTS, n -> Write.upsert("shop", "id-" + n, fits));
         write(PRODUCTS, n -> Write.set("shop", "id-" + n, "{\"price\":2}"));

@@ -236,7 +236,6 @@ class UpgradeTest {
     }
 
     @Test
-    @KnownBug(id = "crash-4", failsWith = "what the pool counts")
     void filesThatAreComparedWithTheSnapshotCountTheirFields() throws IOException {
         Rig rig = new Rig(1, 1, 2);
         List<LogRecord> log = rig.log.getFirst();

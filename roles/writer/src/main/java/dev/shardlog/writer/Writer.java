@@ -253,7 +253,9 @@ public final class Writer {
         figures.put("released_writes", releasedWrites);
         written = releasedWrites > 0;
         long unreleasedBytes = intake.heldBytes();
-        inPool.hold(tuning.cacheBytes() + tables.usedBytes() + unreleasedBytes + pacer.waitingBytes());
+// A failover can double the tables at once, and waits for no request.
+long tableBytes = Math.max(tables.usedBytes(), Math.min(2 * tables.usedBytes(), tuning.tableBytes()));
+        inPool.hold(tuning.cacheBytes() + tableBytes + unreleasedBytes + pacer.waitingBytes());
         figures.put("unreleased_bytes", unreleasedBytes);
         figures.put("overloaded_entries", intake.refusals());
         figures.put("idempotency_keys", intake.keys());

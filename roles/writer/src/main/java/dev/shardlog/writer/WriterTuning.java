@@ -29,18 +29,22 @@ public record WriterTuning(
     /** With the room that a table leaves to grow. */
     private static final long KEY_HEAP_BYTES = 72;
 
-    /** The cache, the writes that are not durable yet and the rest of the node do not shrink with the heap. */
+    /** The largest request and the rest of the node do not shrink with the heap. */
     private static final long FIXED_HEAP_BYTES = 192 << 20;
 
-    public static final WriterTuning DEFAULT = new WriterTuning(
+    public static final WriterTuning DEFAULT = forHeap(Runtime.getRuntime().maxMemory());
+
+    public static WriterTuning forHeap(long heapBytes) {
+        return new WriterTuning(
             LogTuning.DEFAULT,
             Duration.ofNanos(500_000),
-            96 << 20,
-            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8),
-            Runtime.getRuntime().maxMemory() / 4 / KEY_HEAP_BYTES,
-            tableBytes(Runtime.getRuntime().maxMemory()),
+            Math.min(96 << 20, heapBytes / 10),
+            Math.min(64 << 20, heapBytes / 16),
+            heapBytes / 4 / KEY_HEAP_BYTES,
+            tableBytes(heapBytes),
             512 << 20,
             Duration.ofSeconds(4));
+    }
 
     private static long tableBytes(long heapBytes) {
         return Math.clamp(heapBytes - FIXED_HEAP_BYTES, heapBytes / 4, heapBytes / 2);

@@ -1,5 +1,7 @@
 package dev.shardlog.node;
 
+import dev.shardlog.node.roles.JvmHeap;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
@@ -46,6 +48,7 @@ public final class NodeMain {
             if (role != null && !config.role().label().equals(role)) {
                 throw Failure.invalid(file + " has the role " + config.role().label() + ", not " + role);
             }
+if (NodeConfig.servesHttp(config.role())) { HeapPool.requireLeastHeap(JvmHeap.mostBytes()); }
             try (Node _ = Node.start(config, file, NodeMain::halt, node -> stopOnSignal(node, file))) {
                 LOG.info("{} of cluster {} listens on {}", config.name(), config.cluster(), config.listenAddress());
                 if (Boolean.getBoolean(ATTACHED)) {

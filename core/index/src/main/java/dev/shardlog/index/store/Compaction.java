@@ -15,12 +15,16 @@ import java.util.Map;
  * @param segments empty if no merge would free any
  * @param freed how many copies go
  * @param written how many stay
+ * @param worthwhile whether enough copies have gathered to merge although nothing waits for room
  */
-record Compaction(List<TableSegment> segments, long freed, long written) {
+record Compaction(List<TableSegment> segments, long freed, long written, boolean worthwhile) {
+    /** Writing so many fields to free one takes far more heap than it gives. */
+    private static final int MOST_WRITTEN_FOR_ONE = 64;
+
     /** @param live the numbers of the fields that a merge would keep */
     private record Candidate(TableSegment segment, BitSet live) {}
 
-    /** The one that frees the most, of those whose result has at most this many fields. */
+    /** The one that frees the most, of those whose result has at most this many fields; or a much narrower one that frees nearly as many. */
     static Compaction best(List<TableSegment> segments, long mostFields) throws IOException {
         Map<String, Integer> numbers = new HashMap<>();
         List<Candidate> all = new ArrayList<>();
@@ -33,12 +37,18 @@ record Compaction(List<TableSegment> segments, long freed, long written) {
         }
         all.removeIf(candidate -> candidate.live().cardinality() > mostFields);
         all.sort(Comparator.comparingLong(candidate -> candidate.segment().liveBytes()));
-        Compaction best = new Compaction(List.of(), 0, 0);
-        for (Candidate first : all) {
-            Compaction next = around(first, all, mostFields);
-            best = next.freed > best.freed ? next : best;
-        }
-        return best;
+List<Compaction> possible = all.stream()
+                .map(first -> around(first, all, mostFields))
+                .filter(each -> each.freed > 0 && each.written <= MOST_WRITTEN_FOR_ONE * each.freed)
+                .toList();
+        return possible.stream()
+                .max(Comparator.comparingLong(Compaction::freed))
+                .map(most -> possible.stream()
+                        .filter(each -> each.freed > most.freed / 2 && each.written < most.written / 2)
+                        .max(Comparator.comparingLong(Compaction::freed))
+                        .map(narrow -> new Compaction(narrow.segments, narrow.freed, narrow.written, most.worthwhile))
+                        .orElse(most))
+                .orElse(new Compaction(List.of(), 0, 0, false));
     }
 
     /** A segment that shares few fields would widen the result for little gain, and later merges might not fit. */
@@ -59,6 +69,7 @@ record Compaction(List<TableSegment> segments, long freed, long written) {
                 fields += other.segment().stored.fields();
             }
         }
-        return new Compaction(chosen, fields - union.cardinality(), union.cardinality());
+        int written = union.cardinality();
+return new Compaction(chosen, fields - written, written, fields - written >= written / 2);
     }
 }

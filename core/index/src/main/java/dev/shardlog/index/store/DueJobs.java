@@ -1,5 +1,6 @@
 package dev.shardlog.index.store;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -76,6 +77,16 @@ public final class DueJobs {
         batchBytes = Math.min(mostBatchBytes, options.batchBytes());
     }
 
+    /** Lowers how many fields a merge may write, or raises that to its option again. Any thread may call. */
+    public void limitMerges(long mostFields) {
+        long most = Math.min(mostFields, options.mostFieldsInMerge());
+        boolean wider = most > rules.mostFields();
+        rules.limitFields(most);
+        if (wider) {
+            compact = false;
+        }
+    }
+
     /** Null if none is due, or none is much smaller than those that are running. */
     public @Nullable SegmentJob nextMerge() throws IOException {
         return nextMerge(Long.MAX_VALUE);
@@ -102,8 +113,8 @@ public final class DueJobs {
             return null;
         }
         Compaction best = planner.bestCompaction();
-        compact = best.segments().isEmpty();
-        return urgent || best.freed() >= best.written() / 2 ? merge(best.segments(), false) : null;
+        compact = best.segments().isEmpty() && !hasRemnant();
+        return urgent || best.worthwhile() ? merge(best.segments(), false) : null;
     }
 
     /** Whether {@link #nextCompaction} has found nothing to merge among the present segments. Any thread may call. */
@@ -130,7 +141,19 @@ public final class DueJobs {
                         || planner.reliefsRunning() >= MOST_RELIEFS
                         || planner.isCrowded()
                 ? null
-                : relief();
+                : relief(any -> true);
+    }
+
+    /**
+     * Indexes again the documents that changed during a merge and could not follow it, since they keep all the fields of its input on
+     * the heap. Null if there are none.
+     */
+    public @Nullable SegmentJob nextRemnant() throws IOException {
+        return planner.reliefsRunning() > 0 ? null : relief(TableSegment::isRemnant);
+    }
+
+    private boolean hasRemnant() {
+        return shown.segments().stream().anyMatch(TableSegment::isRemnant);
     }
 
     /** Indexes some of those documents with their fields. Null if none fits. */
@@ -138,8 +161,8 @@ public final class DueJobs {
         return planner.isCrowded() ? null : planner.bringBack(room, batchBytes(), store.byShard(store.searchable()));
     }
 
-    private @Nullable SegmentJob relief() throws IOException {
-        return planner.relieve(
+    private @Nullable SegmentJob relief(Predicate<TableSegment> among) throws IOException {
+        return planner.relieve(among,
                 Math.min(options.pendingBytes() / 4, 8 * LEAST_JOB_BYTES),
                 batchBytes() / MOST_RELIEFS,
                 store.byShard(store.searchable()));
@@ -147,7 +170,7 @@ public final class DueJobs {
 
     /** It installs no other segment, which could take a document whose changed row is yet to be restored. */
     void relieveAtOnce() throws IOException {
-        TableSegment built = shown.add(requireNonNull(relief()).build().get());
+        TableSegment built = shown.add(requireNonNull(relief(any -> true)).build().get());
         while (!built.isInstalled()) {
             var _ = table.offer(built, IndexStore.INSTALLED_AT_ONCE);
         }

@@ -39,7 +39,7 @@ final class MergeRules {
     /** A merge takes some kilobytes for each field, however few documents its segments have. */
     private static final long EASY_FIELDS = 25_000;
 
-    private final long mostFields;
+    private volatile long mostFields;
     private final long slackBytes;
 
     /**
@@ -49,6 +49,14 @@ final class MergeRules {
     MergeRules(long mostFields, long slackBytes) {
         this.mostFields = mostFields;
         this.slackBytes = slackBytes;
+    }
+
+    long mostFields() {
+        return mostFields;
+    }
+
+    void limitFields(long most) {
+        mostFields = most;
     }
 
     /** Segments of like size. Empty if none are due that would write at most so many bytes. */

@@ -1,5 +1,6 @@
 package dev.shardlog.index.store;
 
+import java.util.function.Predicate;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import dev.shardlog.documents.mapping.Mapping;
@@ -136,7 +137,7 @@ final class SegmentPlanner {
 
     Compaction bestCompaction() throws IOException {
         return Compaction.best(
-                shown.segments().stream().filter(TableSegment::isFree).toList(), mostFields);
+                shown.segments().stream().filter(segment -> segment.isFree() && !segment.isRemnant()).toList(), rules.mostFields());
     }
 
     boolean isMerging() {
@@ -165,8 +166,9 @@ final class SegmentPlanner {
             }
         }
         parts.sort(Comparator.comparingInt(part -> -part.leaf().liveCount()));
-        return new SegmentJob(
-                inputs.stream().mapToLong(input -> input.stored.fields()).sum(), 0, Map.of(), none -> {
+// The inputs of a compaction may have more, but it writes each field only once.
+long fields = Math.min(rules.mostFields(), inputs.stream().mapToLong(input -> input.stored.fields()).sum());
+        return new SegmentJob(fields, 0, Map.of(), none -> {
                     try (view) {
                         return builder.merge(id, parts, searchable);
                     }
@@ -179,8 +181,8 @@ final class SegmentPlanner {
 
     /** Indexes changed documents again, so that their rows leave the heap. It takes each segment's in turn, which are the oldest. */
     @Nullable
-    SegmentJob relieve(long mostBytes, long mostHeapBytes, Map<Integer, Long> searchable) throws IOException {
-        TableSegment fullest = shown.segments().stream()
+    SegmentJob relieve(Predicate<TableSegment> among, long mostBytes, long mostHeapBytes, Map<Integer, Long> searchable) throws IOException {
+        TableSegment fullest = shown.segments().stream().filter(among)
                 .max(Comparator.comparingLong(segment -> segment.changed.bytes()))
                 .orElse(null);
         if (fullest == null || fullest.changed.bytes() == 0) {
@@ -278,7 +280,7 @@ final class SegmentPlanner {
         bringingBack = id.equals(bringingBack) ? null : bringingBack;
         Merge merge = merges.remove(id);
         if (merge != null) {
-            merge.inputs().forEach(input -> input.merging = false);
+            for (TableSegment input : merge.inputs()) { input.merging = false; input.merged = true; }
         }
     }
 }

@@ -32,6 +32,9 @@ final class TableSegment {
     /** Whether a merge is reading it, or the result of one is being installed. */
     boolean merging;
 
+/** Whether it has been merged, so that only documents which could not follow are left. */
+boolean merged;
+
     /** Where the next search for changed rows to index again begins. */
     int relieved;
 
@@ -54,6 +57,11 @@ final class TableSegment {
     }
 
     /** Whether a merge may take it. */
+    /** Whether indexing its changed documents again is what frees it. */
+    boolean isRemnant() {
+        return merged && isFree() && changed.bytes() > 0;
+    }
+
     boolean isFree() {
         return isInstalled() && !merging && liveCount > 0;
     }

@@ -31,7 +31,7 @@ public final class SearchMemory {
     public SearchMemory(long totalBytes, HeapPool pool) {
         this.totalBytes = totalBytes;
         this.pool = pool;
-        this.inPool = pool.share(totalBytes / 8);
+        this.inPool = pool.shareOfRequests(totalBytes / 8);
     }
 
     public static SearchMemory ofThisHeap(HeapPool pool) {

@@ -31,7 +31,7 @@ final class WriteMemory {
                 loop, 2 * documents.memory().mostForOne(), documents.memory().pool());
         // Less than an indexer with the same heap keeps, so that none is forgotten before it is asked for.
         this.sources = new MemoryQueue(
-                loop, documents.memory().mostForOne() / 2, documents.memory().pool());
+                loop, documents.memory().mostForOne() / 4, documents.memory().pool());
         this.mostSourceBytes = documents.mostDetailBytes();
     }
 
@@ -87,6 +87,6 @@ final class WriteMemory {
     private static Failure refusal(boolean keyed, String what) {
         return new Failure(
                 keyed ? Failure.Kind.RETRYABLE : Failure.Kind.OVERLOADED,
-                "other requests' " + what + " fill the memory that this node has for them");
+                "other requests' " + what + " fill the memory that this node has for them; send it again, or in smaller parts");
     }
 }

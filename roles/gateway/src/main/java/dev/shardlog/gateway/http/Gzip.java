@@ -1,5 +1,7 @@
 package dev.shardlog.gateway.http;
 
+import org.apache.commons.io.input.BoundedInputStream;
+import dev.shardlog.runtime.HeapPool;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.host.HttpServer;
@@ -27,13 +29,50 @@ public final class Gzip {
     /** One for each KiB of the largest body. Clients send one, or one for each chunk; an empty one costs as much as many KiB. */
     private static final int MOST_MEMBERS = 16_384;
 
+    /** A body is inflated in pieces, which are then joined. */
+    private static final int COPIES = 2;
+
+    /** However full the process's pool is, it takes one part in this many of its limit. */
+    private static final int PART_KEPT = 64;
+
     private static final Pattern ACCEPTED = Pattern.compile("(?i)(^|,)\\s*gzip\\s*(,|$|;\\s*q=(1|0\\.0*[1-9]))");
 
     private final HttpServer.Limits limits;
+private final HeapPool.Share inPool;
     private long heldBytes;
 
     public Gzip(HttpServer.Limits limits) {
         this.limits = limits;
+ this.inPool = limits.pool().shareOfRequests(0);
+    }
+
+    /** What one body holds. It is counted as it is inflated, on a worker. */
+    private final class Room {
+        private long bytes;
+
+        void add(long more) {
+            synchronized (Gzip.this) {
+                long all = heldBytes + more;
+                if (all > limits.heldBytes()
+                        || (all > limits.heldBytes() / PART_KEPT && !limits.pool().mayOverdraw(COPIES * more))) {
+                    throw new Failure(
+                            Failure.Kind.OVERLOADED, "the node holds too many requests; send it again later");
+                }
+                count(more);
+            }
+        }
+
+        void release() {
+            synchronized (Gzip.this) {
+                count(-bytes);
+            }
+        }
+
+        private void count(long more) {
+            bytes += more;
+            heldBytes += more;
+            inPool.hold(COPIES * heldBytes);
+        }
     }
 
     /** Answers the request as if it had come uncompressed. Its route takes at most {@code mostBytes}. */
@@ -49,20 +88,13 @@ public final class Gzip {
         if (!encoding.equalsIgnoreCase("gzip")) {
             throw Failure.invalid("Content-Encoding '" + encoding + "' is not supported; use gzip");
         }
-        return offload.run(() -> inflate(request.body(), Math.min(mostBytes, limits.bodyBytes())))
-                .thenCompose(body -> {
-                    if (heldBytes + body.length > limits.heldBytes()) {
-                        throw new Failure(
-                                Failure.Kind.OVERLOADED, "the node holds too many requests; send it again later");
-                    }
-                    heldBytes += body.length;
-                    return completedFuture(body)
-                            .thenCompose(answer)
-                            .whenComplete((reply, error) -> heldBytes -= body.length);
-                });
+Room room = new Room();
+        return offload.run(() -> inflate(request.body(), Math.min(mostBytes, limits.bodyBytes()), room))
+                .thenCompose(answer)
+                .whenComplete((reply, error) -> room.release());
     }
 
-    private static byte[] inflate(byte[] compressed, int mostBytes) {
+    private static byte[] inflate(byte[] compressed, int mostBytes, Room room) {
         AtomicInteger members = new AtomicInteger();
         // The JDK's reader takes a body that is cut inside a later member's header for a whole one.
         try (InputStream in = GzipCompressorInputStream.builder()
@@ -75,8 +107,9 @@ public final class Gzip {
                                 "the body has over " + MOST_MEMBERS + " gzip members, which is the limit");
                     }
                 })
-                .get()) {
-            byte[] body = in.readNBytes(mostBytes + 1);
+                .get();
+ InputStream counted = BoundedInputStream.builder().setInputStream(in).setAfterRead(read -> room.add(Math.max(0, read))).get()) {
+            byte[] body = counted.readNBytes(mostBytes + 1);
             if (body.length > mostBytes) {
                 throw new Failure(
                         Failure.Kind.TOO_LARGE, "the request's body inflates to more than " + mostBytes + " bytes");

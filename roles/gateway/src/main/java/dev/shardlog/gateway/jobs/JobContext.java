@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.jobs;
 
+import dev.shardlog.protocol.Limits;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -79,7 +80,7 @@ record JobContext(
     CompletableFuture<List<LogRecord>> read(int shard, long from, int maxBytes, int limit) {
         return memory.logPages
                 .use(
-                        () -> memory.logReads.inTurn(1, () -> cluster.read(shard, from, maxBytes, READ_WAIT)),
+                        () -> memory.logReads.inTurn(Limits.REQUEST_BYTES, () -> cluster.read(shard, from, maxBytes, READ_WAIT)),
                         page -> page.bytes(),
                         page -> offload.run(
                                 page.bytes(), () -> page.decode(limit).records()))

@@ -18,16 +18,16 @@ final class JobMemory {
     /** A read gets at least a block, however little it asks for. So many of the largest fill a quarter of the heap at most. */
     final int readsAtOnce;
 
-    /** A turn for each read of the log. Answers can arrive faster than the loop drops those that have no room. */
+    /** Room for the largest block, for each read of the log. Answers can arrive faster than the loop drops those that have no room. */
     final MemoryQueue logReads;
 
     private final MemoryQueue documents;
 
     JobMemory(Loop loop, SearchMemory searches) {
         this.documents = new MemoryQueue(loop, searches.mostForOne(), searches.pool());
-        this.logPages = new MemoryQueue(loop, searches.mostForOne() / 4);
+        this.logPages = MemoryQueue.withoutFloor(loop, searches.mostForOne() / 4, searches.pool());
         this.readsAtOnce = (int) Math.max(1, 2 * searches.mostForOne() / Limits.REQUEST_BYTES);
-        this.logReads = new MemoryQueue(loop, readsAtOnce);
+        this.logReads = MemoryQueue.withoutFloor(loop, (long) readsAtOnce * Limits.REQUEST_BYTES, searches.pool());
     }
 
     /** Runs a step that fetches and writes at most so many bytes of documents, once there is room for them. */

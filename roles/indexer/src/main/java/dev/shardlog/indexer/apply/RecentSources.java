@@ -25,8 +25,12 @@ public final class RecentSources {
     }
 
     void makeRoom() {
+        keepAtMost(maxBytes);
+    }
+
+    public void keepAtMost(long mostBytes) {
         while (!oldestFirst.isEmpty()
-                && (bytes > maxBytes || loop.hasElapsed(oldestFirst.getFirst().sinceNs(), RecentOutcomes.KEPT))) {
+                && (bytes > mostBytes || loop.hasElapsed(oldestFirst.getFirst().sinceNs(), RecentOutcomes.KEPT))) {
             Held oldest = oldestFirst.removeFirst();
             bytes -= oldest.bytes();
             oldest.forget().run();

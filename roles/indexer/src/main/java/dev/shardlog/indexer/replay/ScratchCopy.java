@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.replay;
 
+import dev.shardlog.protocol.Limits;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.Base;
@@ -202,22 +203,16 @@ final class ScratchCopy {
         Supplier<CompletableFuture<LogSource.Slice>> read = () -> around.memory()
                 .replayedReads()
                 .inTurn(
-                        1,
-                        () -> closed
+Limits.REQUEST_BYTES,                        () -> closed
                                 ? CompletableFuture.failedFuture(
                                         Failure.retryable("a replay on " + around.name() + " was ended"))
                                 : around.log().readPast(shard, from, maxBytes));
         return persist(() -> around.memory().replayedSlices().read(read, LogSource.Slice::bytes))
                 .thenCompose(held -> {
-                    HeapPool.Share counted = around.memory().pool().share(0);
-                    counted.hold(held.value().bytes());
                     MemoryQueue.Grant room = held.grant();
                     return CompletableFuture.completedFuture(held.value())
                             .thenCompose(user)
-                            .whenComplete((result, error) -> {
-                                counted.close();
-                                room.release();
-                            });
+                            .whenComplete((result, error) -> room.release());
                 });
     }
 

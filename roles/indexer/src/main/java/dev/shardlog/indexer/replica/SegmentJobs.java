@@ -1,5 +1,8 @@
 package dev.shardlog.indexer.replica;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.index.store.Width;
@@ -68,7 +71,7 @@ public final class SegmentJobs {
         ANY
     }
 
-    private record Due(SegmentJob job, boolean inverts) {}
+    private record Due(SegmentJob job, boolean inverts, Map<String, IndexStore.Size> viewed) {}
 
     private final IndexerContext around;
     private final Replica replica;
@@ -256,25 +259,30 @@ public final class SegmentJobs {
             return;
         }
         planning = true;
+store.jobs().limitMerges(around.fields().mostFieldsInMergeNow());
         int most = idleMergeWorkers.size();
         Compacting compacting = compacting();
         long largest = mergeBytes;
         boolean early = relieves;
-        replica.onApplyWorker(() -> applier.whole(() -> dueMerges(most, compacting, largest, early)), jobs -> {
+// A merge that waits for room holds all the present segments, so it would keep another's inputs from going.
+int merges = fields.hasWaitingMerge() ? 0 : around.fields().isCramped() ? 1 : most;
+        replica.onApplyWorker(() -> applier.whole(() -> dueMerges(most, merges, compacting, largest, early)), jobs -> {
             planning = false;
             for (Due next : jobs) {
-                merge(next, idleMergeWorkers.pop());
+                merge(next, idleMergeWorkers.pop(), 0);
             }
         });
     }
 
-    private void merge(Due due, Worker worker) {
+    /** @param refusals how often in a row it has found no room while no other merge was making any */
+    private void merge(Due due, Worker worker, int refusals) {
         if (closed) {
             return;
         }
         SegmentJob job = due.job();
-        if (!fields.beginMerge(job)) {
-            around.loop().schedule(ROOM_RETRY, () -> merge(due, worker));
+        if (!fields.beginMerge(job, due.viewed(), refusals < PATIENT_REFUSALS / 3)) {
+int inARow = around.fields().isMerging() ? 0 : refusals + 1;
+            around.loop().schedule(ROOM_RETRY, () -> merge(due, worker, inARow));
             return;
         }
         memory.awaitMerge(job, () -> runMerge(due, worker));
@@ -304,20 +312,25 @@ public final class SegmentJobs {
     }
 
     /** On the apply worker. A copy always does what its memory or its disk cannot wait for. */
-    private List<Due> dueMerges(int most, Compacting compacting, long largest, boolean early) throws IOException {
+    private List<Due> dueMerges(int most, int merges, Compacting compacting, long largest, boolean early) throws IOException {
         List<Due> jobs = new ArrayList<>();
-        while (jobs.size() < most) {
-            SegmentJob job =
-                    compacting == Compacting.NONE ? null : store.jobs().nextCompaction(compacting == Compacting.ANY);
-            job = job == null ? store.jobs().nextMerge(largest) : job;
+SegmentJob remnant = compacting == Compacting.NONE ? null : store.jobs().nextRemnant();
+if (remnant != null) { jobs.add(new Due(remnant, true, Map.of())); }
+for (int planned = 0; jobs.size() < most; planned++) {
+SegmentJob job = planned < merges ? nextMerge(compacting, largest) : null;
             boolean inverting = job == null && (early || store.jobs().isOverdueForRelief());
             job = inverting ? store.jobs().nextRelief() : job;
             if (job == null) {
                 break;
             }
-            jobs.add(new Due(job, inverting));
+            jobs.add(new Due(job, inverting, store.segmentSizes()));
         }
         return jobs;
+    }
+
+    private @Nullable SegmentJob nextMerge(Compacting compacting, long largest) throws IOException {
+        SegmentJob job = compacting == Compacting.NONE ? null : store.jobs().nextCompaction(compacting == Compacting.ANY);
+        return job == null ? store.jobs().nextMerge(largest) : job;
     }
 
     private void invert(SegmentJob job, Worker worker, Runnable then) {

@@ -1,5 +1,9 @@
 package dev.shardlog.indexer.resources;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.shardlog.index.store.StoredSegment;
+import java.util.IdentityHashMap;
 import dev.shardlog.index.store.DueJobs;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
@@ -47,7 +51,11 @@ public final class FieldMemory {
     /** Those of the stores that are being opened, and of the segments that are being transferred. */
     private final AtomicLong comingFields = new AtomicLong();
 
+
+    /** The part of {@link #allMappingBytes} that has come off the segments' room. */
     private volatile long mappingBytes;
+
+    private volatile long allMappingBytes;
 
     /** Some is kept for a merge, since only a merge makes room. */
     public FieldMemory(long bytes) {
@@ -55,17 +63,50 @@ public final class FieldMemory {
         this.segmentBytes = bytes - mergeBytes;
     }
 
-    /** Mappings take of the room that is free. They never get what is kept for narrow indexes and for merges. */
+    /** Mappings take of the segments' room while that is free, up to half of it. */
     public void noteMetadata(int values) {
-        long wanted = Math.clamp(BYTES_IN_METADATA * (values - FREE_IN_METADATA), 0, segmentBytes / 2);
         synchronized (comingFields) {
-            mappingBytes = Math.min(wanted, mappingBytes + Math.max(0, segmentBytes - takenBytes()));
+            allMappingBytes = Math.max(0, BYTES_IN_METADATA * (values - FREE_IN_METADATA));
+            mappingBytes = Math.min(wantedMappingBytes(), mappingBytes + Math.max(0, segmentBytes - takenBytes()));
         }
+    }
+
+    private long wantedMappingBytes() {
+        return Math.min(allMappingBytes, segmentBytes / 2);
+    }
+
+    /** Those of mappings that found no room beside the segments. */
+    long lateMappingBytes() {
+        return Math.max(0, allMappingBytes - mappingBytes);
     }
 
     /** Merges take turns, so one may have all of this. */
     public long mostFieldsInMerge() {
         return mergeBytes / BYTES_WHILE_WRITTEN;
+    }
+
+    /** What narrow batches may add to full segments. */
+    private long spareBytes() {
+        return mergeBytes / 4;
+    }
+
+    /** The most that segments, mappings and a wide merge take together. */
+    public long mostBytes() {
+        return segmentBytes + spareBytes() + mergeBytes;
+    }
+
+    /**
+     * Merges get narrower by what has found no other room: late mappings, and the inputs of earlier merges. An input stays for as
+     * long as it shows a document that changed meanwhile.
+     */
+    public long mostFieldsInMergeNow() {
+        return Math.clamp(mostBytes() - lastingBytes() - lateMappingBytes(), mergeBytes / NARROWER, mergeBytes)
+                / BYTES_WHILE_WRITTEN;
+    }
+
+    /** The most that a merge of the present segments could take. */
+    long bytesOfWidestMerge() {
+        return Math.min(mostFieldsInMergeNow(), sum(share -> share.store.installedFields())) * BYTES_WHILE_WRITTEN;
     }
 
     static long bytesOfBatch(long fields) {
@@ -111,7 +152,7 @@ public final class FieldMemory {
 
     /** Whether some batch waits, or segments take more than batches and a merge's result could. */
     public boolean isShort() {
-        return shares.stream().anyMatch(share -> share.refusals > 0) || heldBytes() > segmentBytes + mergeBytes / 2;
+        return shares.stream().anyMatch(share -> share.refusals > 0) || lastingBytes() > segmentBytes + spareBytes() || heldBytes() > segmentBytes + mergeBytes / 2;
     }
 
     /** Whether it has to choose its own segments, since a peer's may not fit. */
@@ -126,6 +167,10 @@ public final class FieldMemory {
     /** Whether they take enough to squeeze the heap's other users. */
     public boolean isLarge() {
         return heldBytes() > segmentBytes / 4;
+    }
+
+    public boolean isMerging() {
+        return sum(share -> share.mergingBytes) > 0;
     }
 
     public boolean hasSetAside() {
@@ -155,7 +200,7 @@ public final class FieldMemory {
             return new Width(Math.max(LEAST_WIDTH, borrowing), 0);
         }
         long usual = isSettled() ? Math.min(free / BYTES_IN_SEGMENT, borrowing) : free / BYTES_IN_BATCH;
-        long spare = mergeBytes / 4;
+        long spare = spareBytes();
         long small = searchable ? (free + spare / 2) / (NARROWER * BYTES_WHILE_WRITTEN) : 0;
         return new Width(Math.max(0, Math.max(usual, small)), (free + spare) / (NARROWER * BYTES_WHILE_WRITTEN));
     }
@@ -186,7 +231,7 @@ public final class FieldMemory {
         @Override
         public long admit(long fields) throws IOException {
             synchronized (comingFields) {
-                if (bytesInSegments() + fields * BYTES_IN_SEGMENT > segmentBytes + mergeBytes * 2 / 3) {
+                if (bytesInSegments() + fields * BYTES_IN_SEGMENT > mostOpenedBytes()) {
                     refused = true;
                     throw new IOException(NO_ROOM);
                 }
@@ -194,12 +239,27 @@ public final class FieldMemory {
             }
         }
 
-        /** For its own, which no waiting would make narrower. If a larger heap wrote them, it leaves room for other partitions. */
+        /** For its own files beside a snapshot of the same documents, for which it leaves at least as much. */
+        public long admitCompared(long fields) {
+            synchronized (comingFields) {
+                return hold(Math.clamp((mostOpenedBytes() - bytesInSegments()) / 2 / BYTES_IN_SEGMENT, 0, fields));
+            }
+        }
+
+        private long mostOpenedBytes() {
+            return segmentBytes + mergeBytes * 2 / 3;
+        }
+
+        /**
+         * For its own, which no waiting would make narrower. Mappings make way as far as merges can for them. If a larger heap wrote
+         * the files, it leaves room for other partitions.
+         */
         public long admitOwn(long fields) {
             synchronized (comingFields) {
                 long free = segmentBytes - heldBytes();
+long beyond = Math.min(mergeBytes / 3, mergeBytes - mergeBytes / NARROWER - wantedMappingBytes());
                 return hold(
-                        fields * BYTES_IN_SEGMENT <= free + mergeBytes / 3
+                        bytesInSegments() + fields * BYTES_IN_SEGMENT <= segmentBytes + beyond
                                 ? fields
                                 : Math.min(fields, Math.max(free / 2, mergeBytes / 64) / BYTES_IN_SEGMENT));
             }
@@ -224,6 +284,7 @@ public final class FieldMemory {
     /** One replica's part. */
     public final class Share {
         private final IndexStore store;
+private final IdentityHashMap<SegmentJob, Map<String, IndexStore.Size>> waitingMerges = new IdentityHashMap<>();
         private long reservedBytes;
         private long mergingBytes;
         private long wantedBytes;
@@ -252,16 +313,37 @@ public final class FieldMemory {
         }
 
         /**
-         * Takes room for a merge or a relief until {@link #endMerge}, if there is any. However full the node, the widest fits once
-         * the other work is done, and narrow ones fit beside it.
+         * Takes room for a merge or a relief until {@link #endMerge}, if there is any. However full the node, narrow ones fit beside
+         * the widest.
+         *
+         * @param viewed the store's segments when the job was planned, which a merge holds until it ends
+         * @param patient whether to wait for narrower merges to make room, if the node has filled since this one was planned
          */
-        public boolean beginMerge(SegmentJob job) {
+        public boolean beginMerge(SegmentJob job, Map<String, IndexStore.Size> viewed, boolean patient) {
+            waitingMerges.put(job, job.fieldsByIndex().isEmpty() ? viewed : Map.of());
             long lasting = lastingBytes();
+            long bytes = bytesOfMerge(job);
             long busy = heldBytes() - lasting + sum(share -> share.reservedBytes + share.mergingBytes);
-            boolean fits =
-                    busy + bytesOfMerge(job) <= Math.max(0, segmentBytes - lasting) + mergeBytes + mergeBytes / 8;
+            long stuck = patient ? 0 : sum(Share::bytesHeldByWaitingMerges);
+            boolean fits = busy - stuck + bytes <= Math.max(0, segmentBytes - lasting) + mergeBytes + mergeBytes / NARROWER
+                    && (!patient || bytes <= mergeBytes / NARROWER || lasting + lateMappingBytes() + busy + bytes <= segmentBytes + mergeBytes);
+            if (fits) {
+                waitingMerges.remove(job);
+            }
             mergingBytes += fits ? bytesOfMerge(job) : 0;
             return fits;
+        }
+
+        public boolean hasWaitingMerge() {
+            return !waitingMerges.isEmpty();
+        }
+
+        /** Those of segments that have left the store. No waiting frees them. */
+        private long bytesHeldByWaitingMerges() {
+Map<String, IndexStore.Size> left = new HashMap<>();
+waitingMerges.values().forEach(left::putAll);
+left.keySet().removeAll(store.segmentSizes().keySet());
+return BYTES_IN_SEGMENT * left.values().stream().mapToLong(IndexStore.Size::fields).sum();
         }
 
         public void endMerge(SegmentJob job) {

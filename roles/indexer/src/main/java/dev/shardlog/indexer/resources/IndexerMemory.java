@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.resources;
 
+import java.util.stream.Stream;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
@@ -26,6 +27,8 @@ import java.util.function.LongConsumer;
  * refreshes           get smaller, and take turns
  * merges, reliefs     free memory, so they wait only while another job has overdrawn the pool
  * changes             have what fields leave of a part of the pool. Those over that are indexed again, or merged
+ * any large job       while the pool brims, it is counted, and begins once the large requests have ended
+ * recent sources      are forgotten while the pool brims
  * all else            is counted, and has a bound of its own
  * </pre>
  */
@@ -54,8 +57,14 @@ public final class IndexerMemory {
     private final Deque<Job> waiting = new ArrayDeque<>();
     private final Deque<Job> waitingMerges = new ArrayDeque<>();
 
+    /** They have their turn and are counted, so that no new request takes their room. */
+    private final Deque<Job> awaitingRequests = new ArrayDeque<>();
+
     /** The share of their own budgets that the replicas have for changes. */
     private double scale = 1;
+
+    /** What pending documents leave free for the next merge. They could not give it back, since their refresh may wait for that merge. */
+    private long keptForMergeBytes;
 
     public IndexerMemory(Loop loop, IndexerTuning tuning, FieldMemory fields, RecentSources sources) {
         this.loop = loop;
@@ -65,12 +74,12 @@ public final class IndexerMemory {
         this.fields = fields;
         this.sources = sources;
         this.common = pool.share(0);
-        this.packs = new MemoryQueue(loop, tuning.bufferBytes());
-        this.replayedReads = new MemoryQueue(loop, Math.max(2, 2 * tuning.bufferBytes() / Limits.REQUEST_BYTES));
-        this.replayedSlices = new MemoryQueue(loop, tuning.bufferBytes());
+this.packs = MemoryQueue.withoutFloor(loop, tuning.bufferBytes(), pool);
+this.replayedReads = MemoryQueue.withoutFloor(loop, 2 * Math.max(Limits.REQUEST_BYTES, tuning.bufferBytes()), pool);
+this.replayedSlices = MemoryQueue.withoutFloor(loop, tuning.bufferBytes(), pool);
     }
 
-    /** A turn for each read of the log by a replay of changes. Any may get the largest block. */
+    /** The room for reads of the log by replays of changes. Any may get the largest block. */
     public MemoryQueue replayedReads() {
         return replayedReads;
     }
@@ -80,7 +89,7 @@ public final class IndexerMemory {
         return replayedSlices;
     }
 
-    /** The room for snapshots' packs that are being read from the bucket, by all partitions together. The pool does not count it. */
+    /** The room for snapshots' packs that are being read from the bucket, by all partitions together. */
     public MemoryQueue packs() {
         return packs;
     }
@@ -98,18 +107,21 @@ public final class IndexerMemory {
 
     /** Counts anew, sets the stores' budgets, and starts the jobs whose turn it is. Call it often. */
     public void balance() {
-        long fieldBytes = fields.heldBytes();
+if (pool.isBrimming()) { sources.keepAtMost(0); }
+        long fieldBytes = fields.heldBytes() + fields.lateMappingBytes();
         common.hold(fieldBytes + sources.bytes());
+keptForMergeBytes = Math.max(0, fields.bytesOfWidestMerge() - mergingBytes());
         // While the layout changes, the partitions' own budgets add up to more than the node's.
         long wanted = parts.stream().mapToLong(part -> part.ownChangedBytes).sum();
         double room = Math.max((double) tuning.changedBytes() / PART_KEPT, LASTING * tuning.poolBytes() - fieldBytes);
         scale = Math.min(1, room / wanted);
         long batchBytes = Math.max(leastBatchBytes, pool.freeBytes() / 2);
         parts.forEach(part -> part.store.jobs().limit(part.mostChangedBytes(), batchBytes));
+while (!awaitingRequests.isEmpty() && !pool.isOverfilledByRequests()) { awaitingRequests.removeFirst().start().run(); }
         while (!waitingMerges.isEmpty() && mayMerge(waitingMerges.getFirst())) {
             Job next = waitingMerges.removeFirst();
             next.part().countMerge(next.bytes());
-            next.start().run();
+startCounted(next);
         }
         while (!waiting.isEmpty() && mayStart(waiting.getFirst())) {
             Job next = waiting.removeFirst();
@@ -117,9 +129,17 @@ public final class IndexerMemory {
         }
     }
 
-    /** In an overdrawn pool it runs alone, or beside small merges. */
+    private void startCounted(Job job) {
+        if (!isSmall(job.bytes()) && pool.isOverfilledByRequests()) {
+            awaitingRequests.add(job);
+        } else {
+            job.start().run();
+        }
+    }
+
+    /** One that does not fit runs alone, or beside small merges. */
     private boolean mayMerge(Job merge) {
-        return pool.freeBytes() >= 0
+        return pool.freeBytes() >= merge.bytes()
                 || (!isRefreshing() && (mergingBytes() == 0 || isSmall(mergingBytes() + merge.bytes())));
     }
 
@@ -155,9 +175,11 @@ public final class IndexerMemory {
     public final class Part {
         private final IndexStore store;
         private final long ownChangedBytes;
+private final long leastPendingBytes;
         private final HeapPool.Share pending;
         private final HeapPool.Share counted = pool.share(0);
         private final HeapPool.Share jobs = pool.share(0);
+private long pendingBytes;
         private long batchBytes;
         private long mergingBytes;
         private long changedRowBytes;
@@ -166,7 +188,8 @@ public final class IndexerMemory {
         private Part(IndexStore store, long bufferBytes) {
             this.store = store;
             this.ownChangedBytes = tuning.changedBytes(bufferBytes);
-            this.pending = pool.share(bufferBytes / 4);
+            this.leastPendingBytes = bufferBytes / 4;
+this.pending = pool.share(leastPendingBytes);
         }
 
         private long mostChangedBytes() {
@@ -175,7 +198,8 @@ public final class IndexerMemory {
 
         /** @param otherBytes its pages of the log, and its outcomes */
         public void update(Applier.Standing standing, long otherBytes) {
-            pending.hold(standing.pendingBytes());
+            pendingBytes = standing.pendingBytes();
+pending.hold(pendingBytes);
             counted.hold(standing.changedBytes() + otherBytes);
             changedRowBytes = standing.changedRowBytes();
             if (!isWaiting()) {
@@ -184,16 +208,16 @@ public final class IndexerMemory {
         }
 
         public long mostPendingBytes() {
-            return pending.limit();
+            return Math.max(leastPendingBytes, pending.limit() - keptForMergeBytes);
         }
 
         /** Whether applying has to wait, until a refresh or another user of the pool has made room. */
         public boolean isFull() {
-            return !pending.hasRoomFor(1);
+            return pendingBytes >= mostPendingBytes();
         }
 
         private boolean isWaiting() {
-            return isFull() || waiting.stream().anyMatch(batch -> batch.part().equals(this));
+            return isFull() || Stream.concat(waiting.stream(), awaitingRequests.stream()).anyMatch(batch -> batch.part().equals(this));
         }
 
         /** What fills the memory that it has long waited for; empty if it has not. */
@@ -227,7 +251,7 @@ public final class IndexerMemory {
         private void begin(Job batch) {
             batchBytes = batch.bytes();
             jobs.add(batchBytes);
-            batch.start().run();
+startCounted(batch);
         }
 
         public void endBatch() {
@@ -261,6 +285,7 @@ public final class IndexerMemory {
             parts.remove(this);
             waiting.removeIf(batch -> batch.part().equals(this));
             waitingMerges.removeIf(merge -> merge.part().equals(this));
+awaitingRequests.removeIf(job -> job.part().equals(this));
             List.of(pending, counted, jobs).forEach(HeapPool.Share::close);
         }
     }

@@ -57,7 +57,7 @@ public record IndexerTuning(
     public static IndexerTuning forMachine(long heapBytes, long aimBytes, int cores) {
         return new IndexerTuning(
                 Duration.ofMillis(250),
-                Math.min(heapBytes / 12, 256 << 20),
+                Math.min(heapBytes / 24, 256 << 20),
                 aimBytes / 4,
                 Math.clamp(Math.ceilDiv(3 * cores, 4), 2, 16),
                 8 << 20,

@@ -158,7 +158,8 @@ public final class Pins {
                         || loop.hasBeenAwake(pin.openedNs, LONGEST_LIFE)
                         || pin.hasLostAPartition()
                         || !pin.recount());
-        while (heapBytes() > mostBytes) {
+        // Searches soon end by themselves, so only pins can keep a merge waiting for memory.
+        while (heapBytes() > (memory.pool().isOverfilledByRequests() ? mostBytes / 4 : mostBytes)) {
             open.pollFirstEntry().getValue().close();
         }
         limitDisk();

@@ -1,5 +1,7 @@
 package dev.shardlog.indexer.resources;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.shardlog.runtime.MemoryQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.index.files.CheckedFolder;
@@ -24,13 +26,15 @@ class JobTurnsTest {
     private static final SegmentJob SMALL = jobOf(1 << 20);
 
     private final List<String> started = new ArrayList<>();
+private final World world = new World(1);
+private final SimNode node = world.start("indexer-1");
+private final IndexerMemory memory;
     private final IndexerMemory.Part one;
     private final IndexerMemory.Part other;
 
     JobTurnsTest() throws IOException {
-        SimNode node = new World(1).start("indexer-1");
         IndexerTuning tuning = IndexerTuning.forMachine(HEAP, HEAP, 4);
-        IndexerMemory memory = new IndexerMemory(
+        memory = new IndexerMemory(
                 node, tuning, new FieldMemory(tuning.fieldBytes()), new RecentSources(node, tuning.bufferBytes()));
         one = memory.partOf(emptyStore(), tuning.bufferBytes() / 2);
         other = memory.partOf(emptyStore(), tuning.bufferBytes() / 2);
@@ -60,6 +64,33 @@ class JobTurnsTest {
         one.awaitTurn(List.of(LARGE), () -> started.add("refresh"));
 
         assertThat(started).containsExactly("merge", "other merge", "refresh");
+    }
+
+    @Test
+    void aLargeJobAndALargeRequestDoNotBothOverdrawThePool() {
+        MemoryQueue bulks = new MemoryQueue(node, 1 << 20, memory.pool());
+        MemoryQueue.Grant bulk = world.await(bulks.take(32 << 20));
+
+        one.awaitMerge(LARGE, () -> started.add("merge"));
+        assertThat(started).isEmpty();
+        bulk.release();
+        assertThatThrownBy(() -> world.await(bulks.take(32 << 20))).hasMessageContaining("no room");
+        memory.balance();
+        assertThat(started).containsExactly("merge");
+
+        one.endMerge(LARGE);
+        assertThat(bulks.tryTake(32 << 20)).isNotNull();
+    }
+
+    @Test
+    void requestsOfAllKindsShareOneOverdraft() {
+        MemoryQueue bulks = new MemoryQueue(node, 1 << 20, memory.pool());
+        MemoryQueue.Grant bulk = world.await(bulks.take(32 << 20));
+        List<MemoryQueue> others = List.of(memory.packs(), memory.replayedReads(), memory.replayedSlices());
+
+        assertThat(others).allMatch(queue -> queue.tryTake(8 << 20) == null);
+        bulk.release();
+        assertThat(others).allMatch(queue -> queue.tryTake(8 << 20) != null);
     }
 
     private static SegmentJob jobOf(long heapBytes) {

@@ -36,13 +36,6 @@ final class IndexerRole {
 
     private IndexerRole() {}
 
-    /** It is the largest heap, unless an option has lowered it. */
-    private static long softMaxHeapBytes() {
-        return Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("SoftMaxHeapSize")
-                .getValue());
-    }
-
     /** The key of a snapshot's pointer in the metadata is also the folder of its objects. */
     private static CheckedBucket checkedBucket(Host host) {
         BucketRecord record = BucketRecord.ofSnapshots(host.metadata());
@@ -90,7 +83,7 @@ final class IndexerRole {
                                         host.loop(), host.network(), host.metadata(), new Backends(host), READ_PACE)),
                         bucket,
                         IndexFolders.under(node.folder()),
-                        IndexerTuning.forMachine(jvm.maxMemory(), softMaxHeapBytes(), jvm.availableProcessors()))
+                        IndexerTuning.forMachine(jvm.maxMemory(), JvmHeap.aimBytes(), jvm.availableProcessors()))
                 .holdBackUntil(warm));
         WarmUp warmUp = new WarmUp(Role.INDEXER);
         GatewayPart.start(node, warmUp, indexer.heap());
