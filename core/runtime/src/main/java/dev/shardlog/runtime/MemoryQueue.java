@@ -39,6 +39,11 @@ public final class MemoryQueue {
 admitWaiting();
 }
 
+        /** Runs a step, and is released once that has ended. */
+        public <T> CompletableFuture<T> during(Supplier<CompletableFuture<T>> step) {
+            return completedFuture(step).thenCompose(Supplier::get).whenComplete((result, error) -> release());
+        }
+
         public boolean isWaitedFor() {
             return bytes > 0 && !waiting.isEmpty();
         }
@@ -116,9 +121,7 @@ admitWaiting();
     /** Runs a step once there is room for it, and keeps the room until it has ended. */
     public <T> CompletableFuture<T> inTurn(long bytes, Supplier<CompletableFuture<T>> step) {
         return take(bytes)
-                .thenCompose(grant -> completedFuture(step)
-                        .thenCompose(Supplier::get)
-                        .whenComplete((result, error) -> grant.release()));
+                .thenCompose(grant -> grant.during(step));
     }
 
     /** For a read whose size shows only in its answer. An answer that does not fit is dropped, and read again in its turn. */

@@ -64,7 +64,7 @@ final class WriteMemory {
             Supplier<CompletableFuture<T>> request,
             Supplier<CompletableFuture<T>> late) {
         if (turn.isDone()) {
-            return turn.thenCompose(room -> holding(room, request));
+            return turn.thenCompose(room -> room.during(request));
         }
         // The writes need the other half of their time.
         Duration patience = Duration.ofNanos(Math.max(0, deadlineNs - loop.nowNs()) / 2);
@@ -72,15 +72,11 @@ final class WriteMemory {
                 .handle((room, error) -> error == null)
                 .thenCompose(inTime -> {
                     if (inTime) {
-                        return turn.thenCompose(room -> holding(room, request));
+                        return turn.thenCompose(room -> room.during(request));
                     }
                     loop.detach(turn.thenAccept(MemoryQueue.Grant::release));
                     return late.get();
                 });
-    }
-
-    private static <T> CompletableFuture<T> holding(MemoryQueue.Grant room, Supplier<CompletableFuture<T>> request) {
-        return Done.now().thenCompose(ready -> request.get()).whenComplete((answer, error) -> room.release());
     }
 
     /** A 429 says that the writes are not in the log, and with a key an earlier request may have logged them. */

@@ -136,7 +136,7 @@ final class FirstCopy {
             CompletableFuture<Boolean> taken = new CompletableFuture<>();
             around.loop()
                     .when(
-                            around.memory()
+                            writer.memory
                                     .copying(
                                             LARGEST_PAGE,
                                             () -> around.network()

@@ -29,8 +29,13 @@ final class Follower {
     private static final int SHARDS_AT_ONCE = 64;
     private static final int PAGE_BYTES = 256 << 10;
 
-    /** About how many ids are held at once. */
-    private static final int MOST_IDS = 1 << 16;
+    private static final int MOST_RECORDS = 1 << 16;
+
+    /** The most that the ids of one round weigh. */
+    private static final int ID_BYTES = 4 << 20;
+
+    /** For an id in the set and in the queue, beside its characters. */
+    private static final int BYTES_PER_ID = 128;
 
     private static final int BATCHES_AT_ONCE = 4;
     private static final int MOST_IN_BATCH = 512;
@@ -42,6 +47,20 @@ final class Follower {
 
     /** @param bytes the room for its source; 0 while nothing is known of that */
     private record Wanted(String id, int bytes) {}
+
+    /** The documents that a round has found written. */
+    private static final class Ids {
+        final Set<String> all = new LinkedHashSet<>();
+        long bytes;
+
+        void add(String id) {
+            bytes += all.add(id) ? BYTES_PER_ID + 2L * id.length() : 0;
+        }
+
+        boolean isFull() {
+            return bytes >= ID_BYTES;
+        }
+    }
 
     private final JobRun run;
     private final JobContext around;
@@ -78,33 +97,38 @@ final class Follower {
     }
 
     private CompletableFuture<Integer> round(long[] stops) {
+        return run.persist(() -> writer.memory.keepingIds(ID_BYTES, () -> readAndCopy(stops)));
+    }
+
+    private CompletableFuture<Integer> readAndCopy(long[] stops) {
         long[] positions = run.needed.clone();
-        Set<String> ids = new LinkedHashSet<>();
+        Ids ids = new Ids();
         return around.forEach(
                         behind(positions, stops),
                         SHARDS_AT_ONCE,
-                        shard -> around.repeat(() -> positions[shard] >= stops[shard] || ids.size() >= MOST_IDS
+                        shard -> around.repeat(() -> positions[shard] >= stops[shard] || ids.isFull()
                                 ? completedFuture(false)
                                 : read(shard, positions, stops[shard], ids).thenApply(read -> true)))
-                .thenCompose(read -> copy(ids))
+                .thenCompose(read -> copy(ids.all))
                 .thenApply(written -> {
                     System.arraycopy(positions, 0, run.needed, 0, positions.length);
-                    return ids.size();
+                    return ids.all.size();
                 });
     }
 
-    private CompletableFuture<?> read(int shard, long[] positions, long stop, Set<String> ids) {
+    private CompletableFuture<?> read(int shard, long[] positions, long stop, Ids ids) {
         long from = positions[shard];
-        return run.persist(() -> around.read(shard, from, PAGE_BYTES, (int) Math.min(stop - from, MOST_IDS)))
+        return run.persist(() -> around.read(shard, from, PAGE_BYTES, (int) Math.min(stop - from, MOST_RECORDS)))
                 .thenAccept(records -> {
                     for (LogRecord record : records) {
+if (ids.isFull()) { break; }
+positions[shard]++;
+run.replayed++;
                         Write write = record.write();
                         if (write.op().isForDocument() && write.index().equals(source)) {
                             ids.add(write.id());
                         }
                     }
-                    positions[shard] += records.size();
-                    run.replayed += records.size();
                 });
     }
 
@@ -122,12 +146,12 @@ final class Follower {
         List<Wanted> batch = new ArrayList<>();
         long bytes = 0;
         do {
-            int room = roomFor(left.getFirst());
-            batch.add(new Wanted(left.removeFirst().id(), room));
-            bytes += room;
+            int own = roomFor(left.getFirst());
+            batch.add(new Wanted(left.removeFirst().id(), own));
+            bytes += own;
         } while (!left.isEmpty() && bytes + roomFor(left.getFirst()) <= BATCH_BYTES);
-        return around.memory()
-                .copying(bytes, () -> run.persist(() -> get(batch)).thenCompose(got -> write(batch, got, left)));
+long room = bytes;
+return run.persist(() -> writer.memory.copying(room, () -> get(batch).thenCompose(got -> write(batch, got, left))));
     }
 
     private int roomFor(Wanted wanted) {

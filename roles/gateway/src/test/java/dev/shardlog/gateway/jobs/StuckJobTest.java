@@ -1,0 +1,34 @@
+package dev.shardlog.gateway.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.HeapPool;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class StuckJobTest {
+    private static final long HEAP = 256 << 20;
+    private static final long BATCH = 4 << 20;
+
+    private final World world = new World(1);
+    private final HeapPool pool = new HeapPool(HeapPool.capacityIn(HEAP));
+    private final JobMemory memory = new JobMemory(world.start("gateway"), new SearchMemory(SearchMemory.shareOf(HEAP), pool));
+
+    @Test
+    void aJobWhoseStepsNeverEndHoldsUpNoOther() {
+        JobMemory.Part stuck = memory.new Part();
+        for (int step = 0; step < 16; step++) {
+            var _ = stuck.copying(BATCH, CompletableFuture::new);
+        }
+
+        CompletableFuture<Done> other = memory.new Part().copying(BATCH, Done::now);
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(other).isCompletedWithValue(Done.DONE);
+        assertThat(pool.freeBytes()).isGreaterThan(HeapPool.capacityIn(HEAP) / 2);
+    }
+}
