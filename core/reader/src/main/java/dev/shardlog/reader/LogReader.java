@@ -1,5 +1,8 @@
 package dev.shardlog.reader;
 
+import java.util.HashMap;
+import dev.shardlog.runtime.MemoryQueue;
+import dev.shardlog.protocol.Limits;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -48,6 +51,11 @@ public final class LogReader implements TailSource {
     /** A writer's memory is unlikely to reach back further than this many segments. */
     private static final int RECENT_SEGMENTS = 2;
 
+    /** A backend answers with at least a block, however little was asked for. So many of the largest fill an eighth of the heap. */
+    private static final long BACKEND_READS = Math.max(2, Runtime.getRuntime().maxMemory() / 8 / Limits.REQUEST_BYTES);
+
+    private static final Duration LONGEST_WAIT_FOR_TURN = Duration.ofSeconds(10);
+
     private record Read(Fetch.Cursor cursor, long deadlineNs, CompletableFuture<Page> page) {
         void endEmpty() {
             page.complete(new Page(cursor.from(), List.of(), null));
@@ -62,6 +70,9 @@ public final class LogReader implements TailSource {
     private final Trigger hurry;
     private final List<Read> waiting = new ArrayList<>();
     private final BitSet hurried = new BitSet();
+
+    /** By backend, so that one that hangs holds up no read of another. */
+    private final Map<String, MemoryQueue> turns = new HashMap<>();
 
     /** Polls are at least {@code pace} apart: a longer pace makes larger pages, and a shorter one fresher ones. */
     public LogReader(Loop loop, Network network, Metadata metadata, Function<String, Backend> backends, Duration pace) {
@@ -312,7 +323,7 @@ public final class LogReader implements TailSource {
                             "shard " + cursor.shard() + " is cleaned up below position " + chain.head()));
         } else if (segment != null && cursor.from() < until) {
             loop.when(
-                    chains.read(segment, cursor.from(), until, cursor.maxBytes()),
+                    readInTurn(segment, cursor, until),
                     batches -> read.page().complete(new Page(cursor.from(), batches, segment)),
                     failure -> {
                         // The segment was trimmed or has been moved, and a newer chain will tell which.
@@ -328,6 +339,14 @@ public final class LogReader implements TailSource {
         } else {
             loop.schedule(RETRY_PAUSE, () -> enqueue(read));
         }
+    }
+
+    private CompletableFuture<List<Batch>> readInTurn(Segment segment, Fetch.Cursor cursor, long until) {
+        long askedNs = loop.nowNs();
+        return turns.computeIfAbsent(segment.backend(), first -> new MemoryQueue(loop, BACKEND_READS))
+                .inTurn(1, () -> loop.hasElapsed(askedNs, LONGEST_WAIT_FOR_TURN)
+                        ? failedFuture(Failure.retryable("too many reads wait for backend '" + segment.backend() + "'"))
+                        : chains.read(segment, cursor.from(), until, cursor.maxBytes()));
     }
 
     private Chain chainOf(Read read) {
