@@ -1,7 +1,7 @@
 package dev.shardlog.host;
 
-import dev.shardlog.runtime.HeapPool;
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.shardlog.runtime.HeapPool;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.lang.management.ManagementFactory;
@@ -76,7 +76,7 @@ final class ConnectionLimit {
             list(strangers, use == Use.STRANGER);
             heavySinceNs = heavy.contains(this) ? heavySinceNs : clockNs.getAsLong();
             list(heavy, heldBytes > HEAVY_BYTES);
-inPool.hold(totalBytes);
+            inPool.hold(totalBytes);
             while (totalBytes > mostBytes() && closeOne(heavy.isEmpty() ? leastNeeded() : heavyToClose())) {}
         }
 
@@ -103,7 +103,7 @@ inPool.hold(totalBytes);
                 left = true;
                 count--;
                 totalBytes -= bytes;
-inPool.hold(totalBytes);
+                inPool.hold(totalBytes);
                 unlistAsBusy();
                 idle.remove(this);
                 strangers.remove(this);
@@ -119,8 +119,8 @@ inPool.hold(totalBytes);
     private final SequencedSet<Seat> strangers = new LinkedHashSet<>();
     private final SequencedSet<Seat> idle = new LinkedHashSet<>();
     private final Set<Seat> busy = new HashSet<>();
-private HeapPool pool = HeapPool.unlimited();
-private HeapPool.Share inPool = pool.share(0);
+    private HeapPool pool = HeapPool.unlimited();
+    private HeapPool.Share inPool = pool.share(0);
     private long busyBytes;
     private long mostSeats;
     private int count;

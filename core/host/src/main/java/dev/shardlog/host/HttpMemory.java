@@ -1,13 +1,13 @@
 package dev.shardlog.host;
 
-import java.util.function.BooleanSupplier;
-import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * A bound on the bytes that an {@link HttpServer}'s connections hold. When it is reached, clients that are slow to send
@@ -29,7 +29,7 @@ final class HttpMemory {
             this.overdueAtNs = loop.nowNs() + grace.toNanos();
             this.eviction = eviction;
             awaitingClients.add(this);
- watch.request();
+            watch.request();
             return this;
         }
 
@@ -52,9 +52,9 @@ final class HttpMemory {
 
     private final Loop loop;
     private final long limitBytes;
-private final HeapPool pool;
+    private final HeapPool pool;
     private final HeapPool.Share inPool;
-private final Trigger watch;
+    private final Trigger watch;
     private final Set<Share> awaitingClients = new LinkedHashSet<>();
     private long heldBytes;
 
@@ -62,8 +62,8 @@ private final Trigger watch;
         this.loop = loop;
         this.limitBytes = limits.heldBytes();
         this.pool = limits.pool();
- this.inPool = pool.shareOfRequests(0);
- this.watch = new Trigger(loop, WATCH_PERIOD, this::relievePool);
+        this.inPool = pool.shareOfRequests(0);
+        this.watch = new Trigger(loop, WATCH_PERIOD, this::relievePool);
     }
 
     /** The node's own jobs may be waiting for what slow clients hold. */
@@ -100,9 +100,15 @@ private final Trigger watch;
 
     private boolean fits(long bytes) {
         long all = heldBytes + bytes;
-if (bytes == 0 || all <= limitBytes / PART_ALWAYS_KEPT) { return true; }
-if (heldBytes > 0 && all > limitBytes) { return false; }
-if (bytes <= SMALL_BYTES) { return !pool.isBrimming(); }
-return heldBytes == 0 || all <= limitBytes / PART_KEPT ? pool.mayOverdraw(bytes) : inPool.hasRoomFor(bytes);
+        if (bytes == 0 || all <= limitBytes / PART_ALWAYS_KEPT) {
+            return true;
+        }
+        if (heldBytes > 0 && all > limitBytes) {
+            return false;
+        }
+        if (bytes <= SMALL_BYTES) {
+            return !pool.isBrimming();
+        }
+        return (heldBytes == 0 || all <= limitBytes / PART_KEPT) ? pool.mayOverdraw(bytes) : inPool.hasRoomFor(bytes);
     }
 }

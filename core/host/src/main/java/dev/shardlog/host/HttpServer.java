@@ -115,7 +115,14 @@ public final class HttpServer implements AutoCloseable {
      * {@link Failure} that names the port if that is taken.
      */
     public HttpServer(EventLoop loop, Address address, Tls tls, Limits limits, Handler handler) {
-        this(loop, address, tls, limits, ConnectionLimit.within(loop, PART_OF_FILES).countedIn(limits.pool()), IDLE, handler);
+        this(
+                loop,
+                address,
+                tls,
+                limits,
+                ConnectionLimit.within(loop, PART_OF_FILES).countedIn(limits.pool()),
+                IDLE,
+                handler);
     }
 
     HttpServer(

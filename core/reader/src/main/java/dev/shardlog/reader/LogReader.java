@@ -1,8 +1,5 @@
 package dev.shardlog.reader;
 
-import java.util.HashMap;
-import dev.shardlog.runtime.MemoryQueue;
-import dev.shardlog.protocol.Limits;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -18,16 +15,19 @@ import dev.shardlog.log.Mark;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Block;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -344,9 +344,12 @@ public final class LogReader implements TailSource {
     private CompletableFuture<List<Batch>> readInTurn(Segment segment, Fetch.Cursor cursor, long until) {
         long askedNs = loop.nowNs();
         return turns.computeIfAbsent(segment.backend(), first -> new MemoryQueue(loop, BACKEND_READS))
-                .inTurn(1, () -> loop.hasElapsed(askedNs, LONGEST_WAIT_FOR_TURN)
-                        ? failedFuture(Failure.retryable("too many reads wait for backend '" + segment.backend() + "'"))
-                        : chains.read(segment, cursor.from(), until, cursor.maxBytes()));
+                .inTurn(
+                        1,
+                        () -> loop.hasElapsed(askedNs, LONGEST_WAIT_FOR_TURN)
+                                ? failedFuture(Failure.retryable(
+                                        "too many reads wait for backend '" + segment.backend() + "'"))
+                                : chains.read(segment, cursor.from(), until, cursor.maxBytes()));
     }
 
     private Chain chainOf(Read read) {

@@ -44,8 +44,9 @@ public final class HeapPool {
     /** Throws a {@link Failure} if the limits of a node with a pool cannot fit this heap. */
     public static void requireLeastHeap(long heapBytes) {
         if (heapBytes < LEAST_HEAP_BYTES) {
-            throw Failure.invalid("its heap is " + (heapBytes >> 20) + " MiB, and a writer or an indexer needs at least "
-                    + (LEAST_HEAP_BYTES >> 20) + " MiB; raise heap_percent or -Xmx");
+            throw Failure.invalid(
+                    "its heap is " + (heapBytes >> 20) + " MiB, and a writer or an indexer needs at least "
+                            + (LEAST_HEAP_BYTES >> 20) + " MiB; raise heap_percent or -Xmx");
         }
     }
 
@@ -120,7 +121,7 @@ public final class HeapPool {
         private long heldBytes;
 
         private Share(long floorBytes, boolean ofRequests) {
- this.ofRequests = ofRequests;
+            this.ofRequests = ofRequests;
             this.floorBytes = floorBytes;
             freeBytes.addAndGet(-floorBytes);
         }
@@ -133,7 +134,9 @@ public final class HeapPool {
         /** Counts so many bytes in place of those before, whether or not they fit. */
         public void hold(long bytes) {
             long more = Math.max(floorBytes, bytes) - Math.max(floorBytes, heldBytes);
-if (ofRequests) {requestBytes.addAndGet(bytes - heldBytes);}
+            if (ofRequests) {
+                requestBytes.addAndGet(bytes - heldBytes);
+            }
             heldBytes = bytes;
             if (more != 0) {
                 freeBytes.addAndGet(-more);

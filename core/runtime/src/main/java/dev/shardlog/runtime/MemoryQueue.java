@@ -36,8 +36,8 @@ public final class MemoryQueue {
             grantedBytes -= freed;
             inPool.hold(grantedBytes);
             bytes -= freed;
-admitWaiting();
-}
+            admitWaiting();
+        }
 
         /** Runs a step, and is released once that has ended. */
         public <T> CompletableFuture<T> during(Supplier<CompletableFuture<T>> step) {
@@ -109,7 +109,8 @@ admitWaiting();
                 loop.execute(() -> first.turn().complete(grant));
             } else if (grantedBytes == 0) {
                 Failure full = new Failure(
-                        Failure.Kind.OVERLOADED, "it waits for memory: the heap has no room for " + first.bytes() + " more bytes");
+                        Failure.Kind.OVERLOADED,
+                        "it waits for memory: the heap has no room for " + first.bytes() + " more bytes");
                 loop.execute(() -> first.turn().completeExceptionally(full));
             } else {
                 return;
@@ -120,8 +121,7 @@ admitWaiting();
 
     /** Runs a step once there is room for it, and keeps the room until it has ended. */
     public <T> CompletableFuture<T> inTurn(long bytes, Supplier<CompletableFuture<T>> step) {
-        return take(bytes)
-                .thenCompose(grant -> grant.during(step));
+        return take(bytes).thenCompose(grant -> grant.during(step));
     }
 
     /** For a read whose size shows only in its answer. An answer that does not fit is dropped, and read again in its turn. */
@@ -156,6 +156,8 @@ admitWaiting();
     }
 
     private boolean fits(long bytes) {
-        return grantedBytes == 0 ? inPool.hasRoomFor(bytes) || pool.mayOverdraw(bytes) : grantedBytes + bytes <= limitBytes && inPool.hasRoomFor(bytes);
+        return grantedBytes == 0
+                ? (inPool.hasRoomFor(bytes) || pool.mayOverdraw(bytes))
+                : (grantedBytes + bytes <= limitBytes && inPool.hasRoomFor(bytes));
     }
 }

@@ -1,6 +1,5 @@
 package dev.shardlog.gateway;
 
-import dev.shardlog.runtime.HeapPool;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
 import dev.shardlog.runtime.Principal;
@@ -44,7 +44,7 @@ class WorkerSharesTest {
             new Class<?>[] {Loop.class},
             (proxy, method, arguments) ->
                     method.getReturnType() == Worker.class ? heldWorker() : method.invoke(node, arguments)));
-private final HeapPool pool = new HeapPool(1L << 30);
+    private final HeapPool pool = new HeapPool(1L << 30);
     private final RouteTable routes = new RouteTable(new Gzip(Gateway.LIMITS.countedIn(pool)));
 
     WorkerSharesTest() {

@@ -10,7 +10,6 @@ import dev.shardlog.indexer.resources.FieldMemory;
 import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,13 +1,10 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.indexer.resources.FieldMemory;
-import dev.shardlog.documents.mapping.Capacity;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.documents.mapping.Capacity;
+import dev.shardlog.indexer.resources.FieldMemory;
 import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
@@ -18,7 +15,10 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An indexer's budgets share one pool, which is less than its heap. */
 class IndexerMemoryTest {
@@ -84,14 +84,17 @@ class IndexerMemoryTest {
         assertThat(unasked + floors + shared.keptForRequestsBytes() + new FieldMemory(tuning.fieldBytes()).mostBytes())
                 .as("the limits beside the most fields")
                 .isLessThan(heap);
-        assertThat(unasked + tuning.poolBytes() + shared.brimBytes()).as("the limits beside the most requests").isLessThan(heap);
+        assertThat(unasked + tuning.poolBytes() + shared.brimBytes())
+                .as("the limits beside the most requests")
+                .isLessThan(heap);
     }
 
     @Test
     @KnownBug(id = "crash-4", failsWith = "the most mappings beside full segments")
     void theMostMappingsFitASmallHeapBesideItsFields() {
         long heap = 256 << 20;
-        FieldMemory fields = new FieldMemory(IndexerTuning.forMachine(heap, heap, 4).fieldBytes());
+        FieldMemory fields =
+                new FieldMemory(IndexerTuning.forMachine(heap, heap, 4).fieldBytes());
 
         assertThat(HeapPool.idleBytesIn(heap) + 1_500 * fields.freeFields() + 400L * Capacity.MAX_FIELDS)
                 .as("the most mappings beside full segments")

@@ -253,8 +253,8 @@ public final class Writer {
         figures.put("released_writes", releasedWrites);
         written = releasedWrites > 0;
         long unreleasedBytes = intake.heldBytes();
-// A failover can double the tables at once, and waits for no request.
-long tableBytes = Math.max(tables.usedBytes(), Math.min(2 * tables.usedBytes(), tuning.tableBytes()));
+        // A failover can double the tables at once, and waits for no request.
+        long tableBytes = Math.max(tables.usedBytes(), Math.min(2 * tables.usedBytes(), tuning.tableBytes()));
         inPool.hold(tuning.cacheBytes() + tableBytes + unreleasedBytes + pacer.waitingBytes());
         figures.put("unreleased_bytes", unreleasedBytes);
         figures.put("overloaded_entries", intake.refusals());

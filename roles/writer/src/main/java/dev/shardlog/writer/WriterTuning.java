@@ -36,14 +36,14 @@ public record WriterTuning(
 
     public static WriterTuning forHeap(long heapBytes) {
         return new WriterTuning(
-            LogTuning.DEFAULT,
-            Duration.ofNanos(500_000),
-            Math.min(96 << 20, heapBytes / 10),
-            Math.min(64 << 20, heapBytes / 16),
-            heapBytes / 4 / KEY_HEAP_BYTES,
-            tableBytes(heapBytes),
-            512 << 20,
-            Duration.ofSeconds(4));
+                LogTuning.DEFAULT,
+                Duration.ofNanos(500_000),
+                Math.min(96 << 20, heapBytes / 10),
+                Math.min(64 << 20, heapBytes / 16),
+                heapBytes / 4 / KEY_HEAP_BYTES,
+                tableBytes(heapBytes),
+                512 << 20,
+                Duration.ofSeconds(4));
     }
 
     private static long tableBytes(long heapBytes) {

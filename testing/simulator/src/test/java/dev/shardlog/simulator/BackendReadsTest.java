@@ -27,7 +27,8 @@ class BackendReadsTest {
                 world, new SimCluster.Shape(1, 3, 1, 2, 3, 2, 1, Duration.ofHours(1)), SimCluster.BROKERS);
         Http http = new Http(cluster, "user");
         cluster.awaitGreen();
-        String producer = http.await("POST /_log/producers", "").path("producer").asString();
+        String producer =
+                http.await("POST /_log/producers", "").path("producer").asString();
         String writes = IntStream.range(0, READERS)
                 .mapToObj(n -> ShopWriters.write("upsert", "\"p" + n + "\"", "{}"))
                 .collect(Collectors.joining(","));
@@ -49,11 +50,17 @@ class BackendReadsTest {
         });
         List<Integer> statuses = new ArrayList<>();
         for (int n = 0; n < READERS; n++) {
-            http.sendTo(gateway, "GET /_log/shards/0/records?limit=1&from=" + n, "", null, answer -> statuses.add(answer.status()));
+            http.sendTo(
+                    gateway,
+                    "GET /_log/shards/0/records?limit=1&from=" + n,
+                    "",
+                    null,
+                    answer -> statuses.add(answer.status()));
         }
         world.runFor(Duration.ofMillis(200));
 
-        assertThat((long) underWay.size() * Limits.REQUEST_BYTES).isBetween(1L, Runtime.getRuntime().maxMemory() / 8);
+        assertThat((long) underWay.size() * Limits.REQUEST_BYTES)
+                .isBetween(1L, Runtime.getRuntime().maxMemory() / 8);
         held.lift();
         world.runUntil(Duration.ofMinutes(1), "every answer", () -> statuses.size() == READERS);
         assertThat(statuses).containsOnly(200);

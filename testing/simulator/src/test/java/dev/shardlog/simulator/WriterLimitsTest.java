@@ -19,7 +19,12 @@ class WriterLimitsTest {
         long unsavedAndPaced = tuning.unreleasedBytes() * 5 / 4;
         long connections = Math.max(48 << 20, heap / 8) / 8;
 
-        assertThat(HeapPool.idleBytesIn(heap) + tuning.tableBytes() * 34 / 32 + tuning.cacheBytes() + unsavedAndPaced + connections + pool.keptForRequestsBytes())
+        assertThat(HeapPool.idleBytesIn(heap)
+                        + tuning.tableBytes() * 34 / 32
+                        + tuning.cacheBytes()
+                        + unsavedAndPaced
+                        + connections
+                        + pool.keptForRequestsBytes())
                 .as("the limits beside the largest tables")
                 .isLessThan(heap);
         assertThat(HeapPool.idleBytesIn(heap) + HeapPool.capacityIn(heap) * 5 / 4 + unsavedAndPaced)
@@ -31,6 +36,7 @@ class WriterLimitsTest {
     void aHeapUnderTheLeastIsRefusedByName() {
         HeapPool.requireLeastHeap(256 << 20);
 
-        assertThatThrownBy(() -> HeapPool.requireLeastHeap(128 << 20)).hasMessageContainingAll("128 MiB", "at least 256 MiB", "heap_percent");
+        assertThatThrownBy(() -> HeapPool.requireLeastHeap(128 << 20))
+                .hasMessageContainingAll("128 MiB", "at least 256 MiB", "heap_percent");
     }
 }

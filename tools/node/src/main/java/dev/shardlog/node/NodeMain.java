@@ -1,9 +1,9 @@
 package dev.shardlog.node;
 
-import dev.shardlog.node.roles.JvmHeap;
-import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.node.roles.JvmHeap;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPool;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -48,7 +48,9 @@ public final class NodeMain {
             if (role != null && !config.role().label().equals(role)) {
                 throw Failure.invalid(file + " has the role " + config.role().label() + ", not " + role);
             }
-if (NodeConfig.servesHttp(config.role())) { HeapPool.requireLeastHeap(JvmHeap.mostBytes()); }
+            if (NodeConfig.servesHttp(config.role())) {
+                HeapPool.requireLeastHeap(JvmHeap.mostBytes());
+            }
             try (Node _ = Node.start(config, file, NodeMain::halt, node -> stopOnSignal(node, file))) {
                 LOG.info("{} of cluster {} listens on {}", config.name(), config.cluster(), config.listenAddress());
                 if (Boolean.getBoolean(ATTACHED)) {

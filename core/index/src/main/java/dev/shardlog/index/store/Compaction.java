@@ -37,7 +37,7 @@ record Compaction(List<TableSegment> segments, long freed, long written, boolean
         }
         all.removeIf(candidate -> candidate.live().cardinality() > mostFields);
         all.sort(Comparator.comparingLong(candidate -> candidate.segment().liveBytes()));
-List<Compaction> possible = all.stream()
+        List<Compaction> possible = all.stream()
                 .map(first -> around(first, all, mostFields))
                 .filter(each -> each.freed > 0 && each.written <= MOST_WRITTEN_FOR_ONE * each.freed)
                 .toList();
@@ -70,6 +70,6 @@ List<Compaction> possible = all.stream()
             }
         }
         int written = union.cardinality();
-return new Compaction(chosen, fields - written, written, fields - written >= written / 2);
+        return new Compaction(chosen, fields - written, written, fields - written >= written / 2);
     }
 }

@@ -1,10 +1,10 @@
 package dev.shardlog.index.store;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,7 +162,8 @@ public final class DueJobs {
     }
 
     private @Nullable SegmentJob relief(Predicate<TableSegment> among) throws IOException {
-        return planner.relieve(among,
+        return planner.relieve(
+                among,
                 Math.min(options.pendingBytes() / 4, 8 * LEAST_JOB_BYTES),
                 batchBytes() / MOST_RELIEFS,
                 store.byShard(store.searchable()));
@@ -170,7 +171,8 @@ public final class DueJobs {
 
     /** It installs no other segment, which could take a document whose changed row is yet to be restored. */
     void relieveAtOnce() throws IOException {
-        TableSegment built = shown.add(requireNonNull(relief(any -> true)).build().get());
+        TableSegment built =
+                shown.add(requireNonNull(relief(any -> true)).build().get());
         while (!built.isInstalled()) {
             var _ = table.offer(built, IndexStore.INSTALLED_AT_ONCE);
         }

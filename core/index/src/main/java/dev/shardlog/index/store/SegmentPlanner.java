@@ -1,6 +1,5 @@
 package dev.shardlog.index.store;
 
-import java.util.function.Predicate;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import dev.shardlog.documents.mapping.Mapping;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +137,10 @@ final class SegmentPlanner {
 
     Compaction bestCompaction() throws IOException {
         return Compaction.best(
-                shown.segments().stream().filter(segment -> segment.isFree() && !segment.isRemnant()).toList(), rules.mostFields());
+                shown.segments().stream()
+                        .filter(segment -> segment.isFree() && !segment.isRemnant())
+                        .toList(),
+                rules.mostFields());
     }
 
     boolean isMerging() {
@@ -166,13 +169,15 @@ final class SegmentPlanner {
             }
         }
         parts.sort(Comparator.comparingInt(part -> -part.leaf().liveCount()));
-// The inputs of a compaction may have more, but it writes each field only once.
-long fields = Math.min(rules.mostFields(), inputs.stream().mapToLong(input -> input.stored.fields()).sum());
+        // The inputs of a compaction may have more, but it writes each field only once.
+        long fields = Math.min(
+                rules.mostFields(),
+                inputs.stream().mapToLong(input -> input.stored.fields()).sum());
         return new SegmentJob(fields, 0, Map.of(), none -> {
-                    try (view) {
-                        return builder.merge(id, parts, searchable);
-                    }
-                });
+            try (view) {
+                return builder.merge(id, parts, searchable);
+            }
+        });
     }
 
     int reliefsRunning() {
@@ -181,8 +186,10 @@ long fields = Math.min(rules.mostFields(), inputs.stream().mapToLong(input -> in
 
     /** Indexes changed documents again, so that their rows leave the heap. It takes each segment's in turn, which are the oldest. */
     @Nullable
-    SegmentJob relieve(Predicate<TableSegment> among, long mostBytes, long mostHeapBytes, Map<Integer, Long> searchable) throws IOException {
-        TableSegment fullest = shown.segments().stream().filter(among)
+    SegmentJob relieve(Predicate<TableSegment> among, long mostBytes, long mostHeapBytes, Map<Integer, Long> searchable)
+            throws IOException {
+        TableSegment fullest = shown.segments().stream()
+                .filter(among)
                 .max(Comparator.comparingLong(segment -> segment.changed.bytes()))
                 .orElse(null);
         if (fullest == null || fullest.changed.bytes() == 0) {
@@ -280,7 +287,10 @@ long fields = Math.min(rules.mostFields(), inputs.stream().mapToLong(input -> in
         bringingBack = id.equals(bringingBack) ? null : bringingBack;
         Merge merge = merges.remove(id);
         if (merge != null) {
-            for (TableSegment input : merge.inputs()) { input.merging = false; input.merged = true; }
+            for (TableSegment input : merge.inputs()) {
+                input.merging = false;
+                input.merged = true;
+            }
         }
     }
 }

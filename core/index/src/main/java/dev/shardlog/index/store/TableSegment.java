@@ -32,8 +32,8 @@ final class TableSegment {
     /** Whether a merge is reading it, or the result of one is being installed. */
     boolean merging;
 
-/** Whether it has been merged, so that only documents which could not follow are left. */
-boolean merged;
+    /** Whether it has been merged, so that only documents which could not follow are left. */
+    boolean merged;
 
     /** Where the next search for changed rows to index again begins. */
     int relieved;
@@ -56,12 +56,12 @@ boolean merged;
         return installed == stored.documents();
     }
 
-    /** Whether a merge may take it. */
     /** Whether indexing its changed documents again is what frees it. */
     boolean isRemnant() {
         return merged && isFree() && changed.bytes() > 0;
     }
 
+    /** Whether a merge may take it. */
     boolean isFree() {
         return isInstalled() && !merging && liveCount > 0;
     }

@@ -3,7 +3,6 @@ package dev.shardlog.gateway.documents;
 import dev.shardlog.gateway.http.BulkLimits;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.reads.DocumentClient;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.MemoryQueue;
@@ -83,6 +82,7 @@ final class WriteMemory {
     private static Failure refusal(boolean keyed, String what) {
         return new Failure(
                 keyed ? Failure.Kind.RETRYABLE : Failure.Kind.OVERLOADED,
-                "other requests' " + what + " fill the memory that this node has for them; send it again, or in smaller parts");
+                "other requests' " + what
+                        + " fill the memory that this node has for them; send it again, or in smaller parts");
     }
 }

@@ -1,12 +1,11 @@
 package dev.shardlog.gateway.http;
 
-import org.apache.commons.io.input.BoundedInputStream;
-import dev.shardlog.runtime.HeapPool;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Offload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.util.regex.Pattern;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
 
 /** Inflates requests and deflates answers, off the loop. The server cannot see what inflating adds, so that is bounded here. */
 public final class Gzip {
@@ -38,12 +38,12 @@ public final class Gzip {
     private static final Pattern ACCEPTED = Pattern.compile("(?i)(^|,)\\s*gzip\\s*(,|$|;\\s*q=(1|0\\.0*[1-9]))");
 
     private final HttpServer.Limits limits;
-private final HeapPool.Share inPool;
+    private final HeapPool.Share inPool;
     private long heldBytes;
 
     public Gzip(HttpServer.Limits limits) {
         this.limits = limits;
- this.inPool = limits.pool().shareOfRequests(0);
+        this.inPool = limits.pool().shareOfRequests(0);
     }
 
     /** What one body holds. It is counted as it is inflated, on a worker. */
@@ -54,9 +54,9 @@ private final HeapPool.Share inPool;
             synchronized (Gzip.this) {
                 long all = heldBytes + more;
                 if (all > limits.heldBytes()
-                        || (all > limits.heldBytes() / PART_KEPT && !limits.pool().mayOverdraw(COPIES * more))) {
-                    throw new Failure(
-                            Failure.Kind.OVERLOADED, "the node holds too many requests; send it again later");
+                        || (all > limits.heldBytes() / PART_KEPT
+                                && !limits.pool().mayOverdraw(COPIES * more))) {
+                    throw new Failure(Failure.Kind.OVERLOADED, "the node holds too many requests; send it again later");
                 }
                 count(more);
             }
@@ -88,7 +88,7 @@ private final HeapPool.Share inPool;
         if (!encoding.equalsIgnoreCase("gzip")) {
             throw Failure.invalid("Content-Encoding '" + encoding + "' is not supported; use gzip");
         }
-Room room = new Room();
+        Room room = new Room();
         return offload.run(() -> inflate(request.body(), Math.min(mostBytes, limits.bodyBytes()), room))
                 .thenCompose(answer)
                 .whenComplete((reply, error) -> room.release());
@@ -98,17 +98,20 @@ Room room = new Room();
         AtomicInteger members = new AtomicInteger();
         // The JDK's reader takes a body that is cut inside a later member's header for a whole one.
         try (InputStream in = GzipCompressorInputStream.builder()
-                .setByteArray(compressed)
-                .setDecompressConcatenated(true)
-                .setOnMemberStart(member -> {
-                    if (members.incrementAndGet() > MOST_MEMBERS) {
-                        throw new Failure(
-                                Failure.Kind.TOO_LARGE,
-                                "the body has over " + MOST_MEMBERS + " gzip members, which is the limit");
-                    }
-                })
-                .get();
- InputStream counted = BoundedInputStream.builder().setInputStream(in).setAfterRead(read -> room.add(Math.max(0, read))).get()) {
+                        .setByteArray(compressed)
+                        .setDecompressConcatenated(true)
+                        .setOnMemberStart(member -> {
+                            if (members.incrementAndGet() > MOST_MEMBERS) {
+                                throw new Failure(
+                                        Failure.Kind.TOO_LARGE,
+                                        "the body has over " + MOST_MEMBERS + " gzip members, which is the limit");
+                            }
+                        })
+                        .get();
+                InputStream counted = BoundedInputStream.builder()
+                        .setInputStream(in)
+                        .setAfterRead(read -> room.add(Math.max(0, read)))
+                        .get()) {
             byte[] body = counted.readNBytes(mostBytes + 1);
             if (body.length > mostBytes) {
                 throw new Failure(

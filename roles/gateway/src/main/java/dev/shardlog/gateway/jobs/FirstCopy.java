@@ -136,19 +136,15 @@ final class FirstCopy {
             CompletableFuture<Boolean> taken = new CompletableFuture<>();
             around.loop()
                     .when(
-                            writer.memory
-                                    .copying(
-                                            LARGEST_PAGE,
-                                            () -> around.network()
-                                                    .call(
-                                                            indexer.address(),
-                                                            new ReplayMessages.Read(task, page),
-                                                            CALL_TIMEOUT)
-                                                    .thenCompose(next -> {
-                                                        CompletableFuture<Done> writing = take(next);
-                                                        taken.complete(shardsLeft > 0);
-                                                        return writing;
-                                                    })),
+                            writer.memory.copying(
+                                    LARGEST_PAGE,
+                                    () -> around.network()
+                                            .call(indexer.address(), new ReplayMessages.Read(task, page), CALL_TIMEOUT)
+                                            .thenCompose(next -> {
+                                                CompletableFuture<Done> writing = take(next);
+                                                taken.complete(shardsLeft > 0);
+                                                return writing;
+                                            })),
                             done -> {},
                             taken::completeExceptionally);
             return taken;

@@ -121,9 +121,11 @@ final class Follower {
         return run.persist(() -> around.read(shard, from, PAGE_BYTES, (int) Math.min(stop - from, MOST_RECORDS)))
                 .thenAccept(records -> {
                     for (LogRecord record : records) {
-if (ids.isFull()) { break; }
-positions[shard]++;
-run.replayed++;
+                        if (ids.isFull()) {
+                            break;
+                        }
+                        positions[shard]++;
+                        run.replayed++;
                         Write write = record.write();
                         if (write.op().isForDocument() && write.index().equals(source)) {
                             ids.add(write.id());
@@ -150,8 +152,9 @@ run.replayed++;
             batch.add(new Wanted(left.removeFirst().id(), own));
             bytes += own;
         } while (!left.isEmpty() && bytes + roomFor(left.getFirst()) <= BATCH_BYTES);
-long room = bytes;
-return run.persist(() -> writer.memory.copying(room, () -> get(batch).thenCompose(got -> write(batch, got, left))));
+        long room = bytes;
+        return run.persist(() ->
+                writer.memory.copying(room, () -> get(batch).thenCompose(got -> write(batch, got, left))));
     }
 
     private int roomFor(Wanted wanted) {

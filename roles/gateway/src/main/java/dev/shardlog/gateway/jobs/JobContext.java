@@ -1,12 +1,12 @@
 package dev.shardlog.gateway.jobs;
 
-import dev.shardlog.protocol.Limits;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.protocol.HoldNames;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.query.names.IndexClient;
 import dev.shardlog.query.reads.DocumentClient;
@@ -80,7 +80,8 @@ record JobContext(
     CompletableFuture<List<LogRecord>> read(int shard, long from, int maxBytes, int limit) {
         return memory.logPages
                 .use(
-                        () -> memory.logReads.inTurn(Limits.REQUEST_BYTES, () -> cluster.read(shard, from, maxBytes, READ_WAIT)),
+                        () -> memory.logReads.inTurn(
+                                Limits.REQUEST_BYTES, () -> cluster.read(shard, from, maxBytes, READ_WAIT)),
                         page -> page.bytes(),
                         page -> offload.run(
                                 page.bytes(), () -> page.decode(limit).records()))

@@ -1,8 +1,8 @@
 package dev.shardlog.gateway.jobs;
 
-import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.MemoryQueue;
 import java.util.concurrent.CompletableFuture;
@@ -22,13 +22,13 @@ final class JobMemory {
     /** Room for the largest block, for each read of the log. Answers can arrive faster than the loop drops those that have no room. */
     final MemoryQueue logReads;
 
-private final Loop loop;
-private final HeapPool pool;
+    private final Loop loop;
+    private final HeapPool pool;
     private final MemoryQueue documents;
 
     JobMemory(Loop loop, SearchMemory searches) {
-this.loop = loop;
-this.pool = searches.pool();
+        this.loop = loop;
+        this.pool = searches.pool();
         this.documents = new MemoryQueue(loop, searches.mostForOne(), searches.pool());
         this.logPages = MemoryQueue.withoutFloor(loop, searches.mostForOne() / 4, searches.pool());
         this.readsAtOnce = (int) Math.max(1, 2 * searches.mostForOne() / Limits.REQUEST_BYTES);

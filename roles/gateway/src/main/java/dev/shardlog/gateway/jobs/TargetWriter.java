@@ -22,8 +22,8 @@ import java.util.concurrent.CompletableFuture;
 final class TargetWriter {
     private static final Duration ATTEMPT = Duration.ofSeconds(10);
 
-/** The room for what is on its way to the target. */
-final JobMemory.Part memory;
+    /** The room for what is on its way to the target. */
+    final JobMemory.Part memory;
 
     private final JobRun run;
     private final JobContext around;
@@ -32,7 +32,7 @@ final JobMemory.Part memory;
     TargetWriter(JobRun run) {
         this.run = run;
         this.around = run.around;
-this.memory = around.memory().new Part();
+        this.memory = around.memory().new Part();
         this.producers = new ProducerPool(around.loop(), around.metadata()::nowMicros);
     }
 

@@ -16,7 +16,8 @@ class StuckJobTest {
 
     private final World world = new World(1);
     private final HeapPool pool = new HeapPool(HeapPool.capacityIn(HEAP));
-    private final JobMemory memory = new JobMemory(world.start("gateway"), new SearchMemory(SearchMemory.shareOf(HEAP), pool));
+    private final JobMemory memory =
+            new JobMemory(world.start("gateway"), new SearchMemory(SearchMemory.shareOf(HEAP), pool));
 
     @Test
     void aJobWhoseStepsNeverEndHoldsUpNoOther() {

@@ -324,7 +324,7 @@ public final class Recovery {
     /** If the snapshot has moved past the local files, they first have to catch up again. */
     private CompletableFuture<Opened> comparedWith(ClusterState state, Snapshot snapshot) {
         // Comparing needs none of their fields, so they give way to a snapshot that has found no room.
- FieldRoom room = lackedRoom ? wanted -> 0 : fields::admitCompared;
+        FieldRoom room = lackedRoom ? wanted -> 0 : fields::admitCompared;
         return onFiles(() -> open(verified(folder(), state), options(state, room), null))
                 .thenCompose(own -> {
                     if (Lineage.of(own.store(), snapshot) != Lineage.DIFFERS) {

@@ -1,6 +1,5 @@
 package dev.shardlog.indexer.replay;
 
-import dev.shardlog.protocol.Limits;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.Base;
@@ -23,6 +22,7 @@ import dev.shardlog.indexer.snapshot.Download;
 import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.indexer.snapshot.SnapshotManifest;
 import dev.shardlog.indexer.snapshot.SnapshotObjects;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.HeapPool;
@@ -203,7 +203,8 @@ final class ScratchCopy {
         Supplier<CompletableFuture<LogSource.Slice>> read = () -> around.memory()
                 .replayedReads()
                 .inTurn(
-Limits.REQUEST_BYTES,                        () -> closed
+                        Limits.REQUEST_BYTES,
+                        () -> closed
                                 ? CompletableFuture.failedFuture(
                                         Failure.retryable("a replay on " + around.name() + " was ended"))
                                 : around.log().readPast(shard, from, maxBytes));

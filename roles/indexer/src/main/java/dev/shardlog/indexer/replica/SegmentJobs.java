@@ -1,8 +1,5 @@
 package dev.shardlog.indexer.replica;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.index.store.Width;
@@ -21,8 +18,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a replica's segments, and has the apply worker install them. A <b>refresh</b> indexes the pending documents, on as many
@@ -259,13 +258,13 @@ public final class SegmentJobs {
             return;
         }
         planning = true;
-store.jobs().limitMerges(around.fields().mostFieldsInMergeNow());
+        store.jobs().limitMerges(around.fields().mostFieldsInMergeNow());
         int most = idleMergeWorkers.size();
         Compacting compacting = compacting();
         long largest = mergeBytes;
         boolean early = relieves;
-// A merge that waits for room holds all the present segments, so it would keep another's inputs from going.
-int merges = fields.hasWaitingMerge() ? 0 : around.fields().isCramped() ? 1 : most;
+        // A merge that waits for room holds all the present segments, so it would keep another's inputs from going.
+        int merges = fields.hasWaitingMerge() ? 0 : around.fields().isCramped() ? 1 : most;
         replica.onApplyWorker(() -> applier.whole(() -> dueMerges(most, merges, compacting, largest, early)), jobs -> {
             planning = false;
             for (Due next : jobs) {
@@ -281,7 +280,7 @@ int merges = fields.hasWaitingMerge() ? 0 : around.fields().isCramped() ? 1 : mo
         }
         SegmentJob job = due.job();
         if (!fields.beginMerge(job, due.viewed(), refusals < PATIENT_REFUSALS / 3)) {
-int inARow = around.fields().isMerging() ? 0 : refusals + 1;
+            int inARow = around.fields().isMerging() ? 0 : refusals + 1;
             around.loop().schedule(ROOM_RETRY, () -> merge(due, worker, inARow));
             return;
         }
@@ -312,12 +311,15 @@ int inARow = around.fields().isMerging() ? 0 : refusals + 1;
     }
 
     /** On the apply worker. A copy always does what its memory or its disk cannot wait for. */
-    private List<Due> dueMerges(int most, int merges, Compacting compacting, long largest, boolean early) throws IOException {
+    private List<Due> dueMerges(int most, int merges, Compacting compacting, long largest, boolean early)
+            throws IOException {
         List<Due> jobs = new ArrayList<>();
-SegmentJob remnant = compacting == Compacting.NONE ? null : store.jobs().nextRemnant();
-if (remnant != null) { jobs.add(new Due(remnant, true, Map.of())); }
-for (int planned = 0; jobs.size() < most; planned++) {
-SegmentJob job = planned < merges ? nextMerge(compacting, largest) : null;
+        SegmentJob remnant = compacting == Compacting.NONE ? null : store.jobs().nextRemnant();
+        if (remnant != null) {
+            jobs.add(new Due(remnant, true, Map.of()));
+        }
+        for (int planned = 0; jobs.size() < most; planned++) {
+            SegmentJob job = planned < merges ? nextMerge(compacting, largest) : null;
             boolean inverting = job == null && (early || store.jobs().isOverdueForRelief());
             job = inverting ? store.jobs().nextRelief() : job;
             if (job == null) {
@@ -329,7 +331,8 @@ SegmentJob job = planned < merges ? nextMerge(compacting, largest) : null;
     }
 
     private @Nullable SegmentJob nextMerge(Compacting compacting, long largest) throws IOException {
-        SegmentJob job = compacting == Compacting.NONE ? null : store.jobs().nextCompaction(compacting == Compacting.ANY);
+        SegmentJob job =
+                compacting == Compacting.NONE ? null : store.jobs().nextCompaction(compacting == Compacting.ANY);
         return job == null ? store.jobs().nextMerge(largest) : job;
     }
 

@@ -1,16 +1,15 @@
 package dev.shardlog.indexer.resources;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.shardlog.index.store.StoredSegment;
-import java.util.IdentityHashMap;
 import dev.shardlog.index.store.DueJobs;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.index.store.StoreOptions;
 import dev.shardlog.index.store.Width;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
@@ -50,7 +49,6 @@ public final class FieldMemory {
 
     /** Those of the stores that are being opened, and of the segments that are being transferred. */
     private final AtomicLong comingFields = new AtomicLong();
-
 
     /** The part of {@link #allMappingBytes} that has come off the segments' room. */
     private volatile long mappingBytes;
@@ -152,7 +150,9 @@ public final class FieldMemory {
 
     /** Whether some batch waits, or segments take more than batches and a merge's result could. */
     public boolean isShort() {
-        return shares.stream().anyMatch(share -> share.refusals > 0) || lastingBytes() > segmentBytes + spareBytes() || heldBytes() > segmentBytes + mergeBytes / 2;
+        return shares.stream().anyMatch(share -> share.refusals > 0)
+                || lastingBytes() > segmentBytes + spareBytes()
+                || heldBytes() > segmentBytes + mergeBytes / 2;
     }
 
     /** Whether it has to choose its own segments, since a peer's may not fit. */
@@ -257,7 +257,7 @@ public final class FieldMemory {
         public long admitOwn(long fields) {
             synchronized (comingFields) {
                 long free = segmentBytes - heldBytes();
-long beyond = Math.min(mergeBytes / 3, mergeBytes - mergeBytes / NARROWER - wantedMappingBytes());
+                long beyond = Math.min(mergeBytes / 3, mergeBytes - mergeBytes / NARROWER - wantedMappingBytes());
                 return hold(
                         bytesInSegments() + fields * BYTES_IN_SEGMENT <= segmentBytes + beyond
                                 ? fields
@@ -284,7 +284,7 @@ long beyond = Math.min(mergeBytes / 3, mergeBytes - mergeBytes / NARROWER - want
     /** One replica's part. */
     public final class Share {
         private final IndexStore store;
-private final IdentityHashMap<SegmentJob, Map<String, IndexStore.Size>> waitingMerges = new IdentityHashMap<>();
+        private final IdentityHashMap<SegmentJob, Map<String, IndexStore.Size>> waitingMerges = new IdentityHashMap<>();
         private long reservedBytes;
         private long mergingBytes;
         private long wantedBytes;
@@ -325,8 +325,11 @@ private final IdentityHashMap<SegmentJob, Map<String, IndexStore.Size>> waitingM
             long bytes = bytesOfMerge(job);
             long busy = heldBytes() - lasting + sum(share -> share.reservedBytes + share.mergingBytes);
             long stuck = patient ? 0 : sum(Share::bytesHeldByWaitingMerges);
-            boolean fits = busy - stuck + bytes <= Math.max(0, segmentBytes - lasting) + mergeBytes + mergeBytes / NARROWER
-                    && (!patient || bytes <= mergeBytes / NARROWER || lasting + lateMappingBytes() + busy + bytes <= segmentBytes + mergeBytes);
+            boolean fits =
+                    busy - stuck + bytes <= Math.max(0, segmentBytes - lasting) + mergeBytes + mergeBytes / NARROWER
+                            && (!patient
+                                    || bytes <= mergeBytes / NARROWER
+                                    || lasting + lateMappingBytes() + busy + bytes <= segmentBytes + mergeBytes);
             if (fits) {
                 waitingMerges.remove(job);
             }
@@ -340,10 +343,11 @@ private final IdentityHashMap<SegmentJob, Map<String, IndexStore.Size>> waitingM
 
         /** Those of segments that have left the store. No waiting frees them. */
         private long bytesHeldByWaitingMerges() {
-Map<String, IndexStore.Size> left = new HashMap<>();
-waitingMerges.values().forEach(left::putAll);
-left.keySet().removeAll(store.segmentSizes().keySet());
-return BYTES_IN_SEGMENT * left.values().stream().mapToLong(IndexStore.Size::fields).sum();
+            Map<String, IndexStore.Size> left = new HashMap<>();
+            waitingMerges.values().forEach(left::putAll);
+            left.keySet().removeAll(store.segmentSizes().keySet());
+            return BYTES_IN_SEGMENT
+                    * left.values().stream().mapToLong(IndexStore.Size::fields).sum();
         }
 
         public void endMerge(SegmentJob job) {

@@ -1,6 +1,5 @@
 package dev.shardlog.indexer.resources;
 
-import java.util.stream.Stream;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * Keeps all that an indexer holds within one {@link HeapPool}, which searches and its gateway's requests share. No wait is for
@@ -74,9 +74,10 @@ public final class IndexerMemory {
         this.fields = fields;
         this.sources = sources;
         this.common = pool.share(0);
-this.packs = MemoryQueue.withoutFloor(loop, tuning.bufferBytes(), pool);
-this.replayedReads = MemoryQueue.withoutFloor(loop, 2 * Math.max(Limits.REQUEST_BYTES, tuning.bufferBytes()), pool);
-this.replayedSlices = MemoryQueue.withoutFloor(loop, tuning.bufferBytes(), pool);
+        this.packs = MemoryQueue.withoutFloor(loop, tuning.bufferBytes(), pool);
+        this.replayedReads =
+                MemoryQueue.withoutFloor(loop, 2 * Math.max(Limits.REQUEST_BYTES, tuning.bufferBytes()), pool);
+        this.replayedSlices = MemoryQueue.withoutFloor(loop, tuning.bufferBytes(), pool);
     }
 
     /** The room for reads of the log by replays of changes. Any may get the largest block. */
@@ -107,21 +108,25 @@ this.replayedSlices = MemoryQueue.withoutFloor(loop, tuning.bufferBytes(), pool)
 
     /** Counts anew, sets the stores' budgets, and starts the jobs whose turn it is. Call it often. */
     public void balance() {
-if (pool.isBrimming()) { sources.keepAtMost(0); }
+        if (pool.isBrimming()) {
+            sources.keepAtMost(0);
+        }
         long fieldBytes = fields.heldBytes() + fields.lateMappingBytes();
         common.hold(fieldBytes + sources.bytes());
-keptForMergeBytes = Math.max(0, fields.bytesOfWidestMerge() - mergingBytes());
+        keptForMergeBytes = Math.max(0, fields.bytesOfWidestMerge() - mergingBytes());
         // While the layout changes, the partitions' own budgets add up to more than the node's.
         long wanted = parts.stream().mapToLong(part -> part.ownChangedBytes).sum();
         double room = Math.max((double) tuning.changedBytes() / PART_KEPT, LASTING * tuning.poolBytes() - fieldBytes);
         scale = Math.min(1, room / wanted);
         long batchBytes = Math.max(leastBatchBytes, pool.freeBytes() / 2);
         parts.forEach(part -> part.store.jobs().limit(part.mostChangedBytes(), batchBytes));
-while (!awaitingRequests.isEmpty() && !pool.isOverfilledByRequests()) { awaitingRequests.removeFirst().start().run(); }
+        while (!awaitingRequests.isEmpty() && !pool.isOverfilledByRequests()) {
+            awaitingRequests.removeFirst().start().run();
+        }
         while (!waitingMerges.isEmpty() && mayMerge(waitingMerges.getFirst())) {
             Job next = waitingMerges.removeFirst();
             next.part().countMerge(next.bytes());
-startCounted(next);
+            startCounted(next);
         }
         while (!waiting.isEmpty() && mayStart(waiting.getFirst())) {
             Job next = waiting.removeFirst();
@@ -175,11 +180,11 @@ startCounted(next);
     public final class Part {
         private final IndexStore store;
         private final long ownChangedBytes;
-private final long leastPendingBytes;
+        private final long leastPendingBytes;
         private final HeapPool.Share pending;
         private final HeapPool.Share counted = pool.share(0);
         private final HeapPool.Share jobs = pool.share(0);
-private long pendingBytes;
+        private long pendingBytes;
         private long batchBytes;
         private long mergingBytes;
         private long changedRowBytes;
@@ -189,7 +194,7 @@ private long pendingBytes;
             this.store = store;
             this.ownChangedBytes = tuning.changedBytes(bufferBytes);
             this.leastPendingBytes = bufferBytes / 4;
-this.pending = pool.share(leastPendingBytes);
+            this.pending = pool.share(leastPendingBytes);
         }
 
         private long mostChangedBytes() {
@@ -199,7 +204,7 @@ this.pending = pool.share(leastPendingBytes);
         /** @param otherBytes its pages of the log, and its outcomes */
         public void update(Applier.Standing standing, long otherBytes) {
             pendingBytes = standing.pendingBytes();
-pending.hold(pendingBytes);
+            pending.hold(pendingBytes);
             counted.hold(standing.changedBytes() + otherBytes);
             changedRowBytes = standing.changedRowBytes();
             if (!isWaiting()) {
@@ -217,7 +222,9 @@ pending.hold(pendingBytes);
         }
 
         private boolean isWaiting() {
-            return isFull() || Stream.concat(waiting.stream(), awaitingRequests.stream()).anyMatch(batch -> batch.part().equals(this));
+            return isFull()
+                    || Stream.concat(waiting.stream(), awaitingRequests.stream())
+                            .anyMatch(batch -> batch.part().equals(this));
         }
 
         /** What fills the memory that it has long waited for; empty if it has not. */
@@ -251,7 +258,7 @@ pending.hold(pendingBytes);
         private void begin(Job batch) {
             batchBytes = batch.bytes();
             jobs.add(batchBytes);
-startCounted(batch);
+            startCounted(batch);
         }
 
         public void endBatch() {
@@ -285,7 +292,7 @@ startCounted(batch);
             parts.remove(this);
             waiting.removeIf(batch -> batch.part().equals(this));
             waitingMerges.removeIf(merge -> merge.part().equals(this));
-awaitingRequests.removeIf(job -> job.part().equals(this));
+            awaitingRequests.removeIf(job -> job.part().equals(this));
             List.of(pending, counted, jobs).forEach(HeapPool.Share::close);
         }
     }

@@ -1,8 +1,7 @@
 package dev.shardlog.indexer.resources;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.shardlog.runtime.MemoryQueue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.files.PageCache;
@@ -10,6 +9,7 @@ import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.index.store.StoreOptions;
 import dev.shardlog.indexer.apply.RecentSources;
+import dev.shardlog.runtime.MemoryQueue;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.io.IOException;
@@ -26,9 +26,9 @@ class JobTurnsTest {
     private static final SegmentJob SMALL = jobOf(1 << 20);
 
     private final List<String> started = new ArrayList<>();
-private final World world = new World(1);
-private final SimNode node = world.start("indexer-1");
-private final IndexerMemory memory;
+    private final World world = new World(1);
+    private final SimNode node = world.start("indexer-1");
+    private final IndexerMemory memory;
     private final IndexerMemory.Part one;
     private final IndexerMemory.Part other;
 

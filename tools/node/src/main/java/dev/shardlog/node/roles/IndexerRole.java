@@ -1,6 +1,5 @@
 package dev.shardlog.node.roles;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.shardlog.archive.ArchiveTuning;
 import dev.shardlog.archive.RecoverableBucket;
 import dev.shardlog.bucket.BucketUse;
@@ -17,7 +16,6 @@ import dev.shardlog.node.Node;
 import dev.shardlog.node.warmup.WarmUp;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Done;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
