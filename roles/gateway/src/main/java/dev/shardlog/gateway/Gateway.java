@@ -257,7 +257,7 @@ public final class Gateway implements HttpServer.Handler {
         new StatsEndpoints(indexes, search.searching()).addTo(routes, admission);
         new GetEndpoints(search.documents()).addTo(routes, admission);
         new ActionEndpoints(loop, metadata, cluster, search.documents()).addTo(routes, search);
-        new SearchEndpoints(loop, search).addTo(routes, admission);
+        new SearchEndpoints(loop, search, meter::noteItems).addTo(routes, admission);
     }
 
     /** For the node's heartbeats. Any thread may call. */

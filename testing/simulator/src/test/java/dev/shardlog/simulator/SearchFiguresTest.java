@@ -43,6 +43,22 @@ final class SearchFiguresTest {
     }
 
     @Test
+    void aMultiSearchWhoseItemsFailCountsAsFailed() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 1, Duration.ofDays(1)), SimCluster.BROKERS);
+        Http http = new Http(scene.cluster, "shopper");
+        http.await("PUT /shop/_doc/1?refresh=true", "{}");
+        scene.cluster.turnOff("indexer-1");
+
+        http.node.every(
+                Duration.ofSeconds(1),
+                () -> http.sendTo("writer-1", "POST /shop/_msearch", "{}\n{}\n", null, answer -> {}));
+        scene.runMillis(30_000);
+
+        assertThat(scene.cluster.gateway("writer-1").figures().get("failed_searches_per_s"))
+                .isPositive();
+    }
+
+    @Test
     void searchesThatStillWaitCountInTheP99() {
         Scene scene = new Scene(1, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 1, Duration.ofDays(1)), SimCluster.BROKERS);
         Http http = new Http(scene.cluster, "shopper");

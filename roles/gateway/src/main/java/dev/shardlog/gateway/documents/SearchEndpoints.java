@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,7 +49,11 @@ public final class SearchEndpoints {
     private final SearchClient client;
     private final Searching searching;
 
-    public SearchEndpoints(Loop loop, SearchClient client) {
+    private final Consumer<int[]> itemStatuses;
+
+    /** @param itemStatuses hears, on the loop, how the items of each {@code _msearch} have ended */
+    public SearchEndpoints(Loop loop, SearchClient client, Consumer<int[]> itemStatuses) {
+        this.itemStatuses = itemStatuses;
         this.loop = loop;
         this.client = client;
         this.searching = client.searching();
@@ -106,6 +111,7 @@ public final class SearchEndpoints {
                                             .limit(SEARCHES_AT_ONCE)
                                             .toList())
                                     .thenCompose(done -> {
+                                        itemStatuses.accept(batch.statuses);
                                         long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
                                         return call.offload().run(batch.bytes, () -> batch.reply(took));
                                     });
@@ -182,6 +188,10 @@ public final class SearchEndpoints {
         private final List<Item> items;
         private final SearchMemory.Reservation memory;
         private final byte[][] answers;
+
+        /** 0 for an item that has not failed. */
+        private final int[] statuses;
+
         private final LongAccumulator lagMillis = new LongAccumulator(Math::max, 0);
         private final Steps suggesting = SuggestSteps.ofRequest();
         private int started;
@@ -191,6 +201,7 @@ public final class SearchEndpoints {
             this.memory = memory;
             this.items = items;
             this.answers = new byte[items.size()][];
+            this.statuses = new int[items.size()];
         }
 
         CompletableFuture<Done> runRest() {
@@ -205,8 +216,11 @@ public final class SearchEndpoints {
                         reply.lagMillis().ifPresent(lagMillis::accumulate);
                         return withStatus(reply.json());
                     })
-                    .exceptionally(error ->
-                            Replies.error(Bugs.contain("a search", error)).body())
+                    .exceptionally(error -> {
+                        Reply refusal = Replies.error(Bugs.contain("a search", error));
+                        statuses[number] = refusal.status();
+                        return refusal.body();
+                    })
                     .thenCompose(answer -> {
                         answers[number] = answer;
                         bytes += answer.length;

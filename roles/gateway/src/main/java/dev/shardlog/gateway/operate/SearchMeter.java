@@ -9,6 +9,7 @@ import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WaitHistogram;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -69,8 +70,17 @@ public final class SearchMeter {
         return status -> {
             openSinceNs.remove(number);
             noteWaitSince(startedNs);
-            failed += status == 429 || status >= 500 ? 1 : 0;
+            failed += isFailure(status) ? 1 : 0;
         };
+    }
+
+    /** Takes the statuses of the items of an {@code _msearch}, whose own is 200. */
+    public void noteItems(int[] statuses) {
+        failed += Arrays.stream(statuses).anyMatch(SearchMeter::isFailure) ? 1 : 0;
+    }
+
+    private static boolean isFailure(int status) {
+        return status == 429 || status >= 500;
     }
 
     private void noteWaitSince(long startedNs) {
