@@ -3,6 +3,7 @@ package dev.shardlog.simulator;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.bucket.Bucket;
@@ -322,6 +323,17 @@ class BucketMoveTest {
         scene.world.await(move(fresh, old, true));
 
         assertThat(List.of(wasLeft(old), wasLeft(fresh))).containsExactly(false, true);
+    }
+
+    @Test
+    @KnownBug(id = "hang-435", failsWith = "another cluster")
+    void theClusterCanGoBackFromABucketThatHasLostItsMarksToo() {
+        scene.call(0).await();
+        scene.world.await(moveTo(fresh));
+        old.keys(BucketLabel.PREFIX).forEach(fresh::lose);
+        List.copyOf(fresh.keys("moves/")).forEach(fresh::lose);
+
+        assertThatCode(() -> scene.world.await(move(fresh, old, true))).doesNotThrowAnyException();
     }
 
     @Test
