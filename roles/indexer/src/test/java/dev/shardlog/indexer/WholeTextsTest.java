@@ -198,6 +198,18 @@ class WholeTextsTest {
     }
 
     @Test
+    void suchADocumentsLongTextsCanBeShortenedOneByOne() {
+        Shops shops = shops(analyzer("{'type':'keyword'}"), TEXT);
+        String text = "'" + "a".repeat(40_000) + "'";
+        shops.rig.appendAll(List.of(
+                Conditions.copying(upsert("1", "{'f':" + text + ",'note':" + text + "}"), 3, true),
+                Write.set("shop", "1", Shops.json("{'f':'desk'}"))));
+
+        assertThat(shops.rejections()).isEmpty();
+        assertThat(shops.count("shop", "{'term':{'f':'desk'}}")).isOne();
+    }
+
+    @Test
     void suchADocumentTakesNoNewTextThatCannotBeIndexed() {
         Shops shops = shops(analyzer("{'type':'keyword'}"), TEXT);
         String text = "'" + "a".repeat(40_000) + "'";

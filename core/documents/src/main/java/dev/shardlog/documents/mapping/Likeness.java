@@ -17,16 +17,30 @@ public record Likeness(Mapping original, Mapping copy) {
         return own.entrySet().stream().allMatch(entry -> {
             Field now = entry.getValue();
             Field was = theirs.get(entry.getKey());
-            return was != null
-                    && was.type() == now.type()
-                    && was.indexed() == now.indexed()
-                    && was.docValues() == now.docValues()
-                    && was.ignoreAbove() == now.ignoreAbove()
-                    && areAlike(was.options(), now.options())
-                    && original.analysisOf(was).equals(copy.analysisOf(now))
-                    && Objects.equals(original.normalizerOf(was), copy.normalizerOf(now))
-                    && areAlike(was.fields(), now.fields());
+            return isHarmless(now)
+                    || (was != null
+                            && was.type() == now.type()
+                            && was.indexed() == now.indexed()
+                            && was.docValues() == now.docValues()
+                            && was.ignoreAbove() == now.ignoreAbove()
+                            && areAlike(was.options(), now.options())
+                            && original.analysisOf(was).equals(copy.analysisOf(now))
+                            && Objects.equals(original.normalizerOf(was), copy.normalizerOf(now))
+                            && areAlike(was.fields(), now.fields()));
         });
+    }
+
+    /** Whether no value of it comes near the limits of analysis. */
+    private boolean isHarmless(Field field) {
+        return field.options().copyTo().isEmpty()
+                && field.fields().size() <= 1
+                && field.fields().values().stream().allMatch(this::isHarmless)
+                && switch (field.type()) {
+                    case OBJECT, COMPLETION -> false;
+                    case TEXT -> copy.analysisOf(field).isPlain();
+                    case KEYWORD -> copy.normalizerOf(field) == null;
+                    case BOOLEAN, LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT, DATE -> true;
+                };
     }
 
     private static boolean areAlike(FieldOptions was, FieldOptions now) {

@@ -29,11 +29,17 @@ final class Admission {
     String whyNot(@Nullable Conditions conditions, byte @Nullable [] patched, byte[] source) {
         if (record.rules() >= LogRecord.FIFTH_RULES && (conditions == null || !conditions.wasHeld())) {
             String reason = tried(source, true);
-            if (reason == null || patched == null || bringsTooMuch() || !reason.equals(tried(patched, true))) {
+            if (reason == null || patched == null || bringsTooMuch() || !isNoWorse(patched, source, reason)) {
                 return reason;
             }
         }
         return tried(source, false);
+    }
+
+    /** Only a document's first fault is known, and a patch that shortens it may have mended that one. */
+    private boolean isNoWorse(byte[] before, byte[] after, String reason) {
+        String earlier = tried(before, true);
+        return earlier != null && (earlier.equals(reason) || after.length < before.length);
     }
 
     /** Whether a patch passes the limits by itself. */
