@@ -49,6 +49,17 @@ class KeyedResendTest {
     }
 
     @Test
+    void aChangeOfTheReplicasChangesNoAnswer() {
+        JsonNode first = send("plain/_doc/%d", 0);
+
+        scene.ask("PUT /_log/settings", "{'replicas':'1'}");
+        scene.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(scene.cluster.state().layout().replicasOf(0)).hasSize(1);
+        assertThat(send("plain/_doc/%d", 0)).isEqualTo(first);
+    }
+
+    @Test
     void anAliasThatTakesTheNameMeanwhileChangesNoTerm() {
         JsonNode first = send("plain/_doc/%d", 0);
         scene.ask("PUT /v2", "");

@@ -269,10 +269,13 @@ public final class ActionEndpoints {
                                         acks -> refresh.equals("false") ? completedFuture(true) : reveal(request, acks))
                                 .thenCompose(confirmed -> {
                                     DocumentJson.Context context = new DocumentJson.Context(
-                                            metadata.state()
-                                                    .layout()
-                                                    .replicasOf(0)
-                                                    .size(),
+                                            // A resend gets the same items, whatever the layout is by then.
+                                            request.key() != null
+                                                    ? 1
+                                                    : metadata.state()
+                                                            .layout()
+                                                            .replicasOf(0)
+                                                            .size(),
                                             refresh.isEmpty() || refresh.equals("true"));
                                     request.items().forEach(item -> item.unrefreshed = !confirmed);
                                     return call.offload()
