@@ -30,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -295,12 +296,15 @@ public final class Router {
         return new WriterPoll<>(loop, this::routes, allShards(), "its writer", question).run(deadlineNs);
     }
 
-    /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. */
-    public CompletableFuture<?> release(long version, long deadlineNs) {
-        WriterPoll.Question<Integer> question = (writer, shards) -> detours.call(
+    /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. Gives the largest {@link ReleaseNames.Released#aheadMicros}. */
+    public CompletableFuture<Long> release(long version, long deadlineNs) {
+        WriterPoll.Question<Long> question = (writer, shards) -> detours.call(
                         writer, new ReleaseNames(version), loop.timings().writerLookup())
-                .thenApply(released -> released.shards().stream().collect(toMap(shard -> shard, shard -> shard)));
-        return new WriterPoll<>(loop, this::routes, allShards(), "the change of names", question).run(deadlineNs);
+                .thenApply(released ->
+                        released.shards().stream().collect(toMap(shard -> shard, shard -> released.aheadMicros())));
+        return new WriterPoll<>(loop, this::routes, allShards(), "the change of names", question)
+                .run(deadlineNs)
+                .thenApply(ahead -> Collections.max(ahead.values()));
     }
 
     /** A producer's last entry in a shard. */

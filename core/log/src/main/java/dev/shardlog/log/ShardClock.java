@@ -34,6 +34,11 @@ final class ShardClock {
         this.lastNs = loop.nowNs();
     }
 
+    /** By how much it is ahead of the cluster's time. */
+    long aheadMicros() {
+        return Math.max(0, lastMicros + (loop.nowNs() - lastNs) / NANOS_FOR_A_SLOW_MICRO - owner.nowMicros());
+    }
+
     Now now() {
         long cluster = owner.nowMicros();
         long slowMicros = (loop.nowNs() - lastNs) / NANOS_FOR_A_SLOW_MICRO;

@@ -452,6 +452,11 @@ public final class ShardLog {
                         clock.now().runningMicros() - queue.pending().getFirst().runningMicros(), ChronoUnit.MICROS);
     }
 
+    /** By how much its next timestamp would be ahead of the cluster's time. */
+    public long aheadMicros() {
+        return clock.aheadMicros();
+    }
+
     /** What the chain knows of {@link #current}. */
     public Segment segment() {
         return current().segment;

@@ -280,8 +280,8 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
-    public CompletableFuture<?> release(long version, long deadlineNs) {
-        return hearEveryWriter();
+    public CompletableFuture<Long> release(long version, long deadlineNs) {
+        return hearEveryWriter().thenApply(heard -> 0L);
     }
 
     @Override

@@ -136,8 +136,10 @@ final class Rig {
             }
 
             @Override
-            public CompletableFuture<?> release(long version, long deadlineNs) {
-                return gateway.sleep(Duration.ofMillis(5)).thenApply(woken -> appendAll(dueDrops()));
+            public CompletableFuture<Long> release(long version, long deadlineNs) {
+                return gateway.sleep(Duration.ofMillis(5))
+                        .thenApply(woken -> appendAll(dueDrops()))
+                        .thenApply(dropped -> 0L);
             }
         });
     }

@@ -150,9 +150,11 @@ final class AliasFence {
                 : shards.all().stream()
                         .flatMap(shard -> Stream.ofNullable(shard.writableLog()))
                         .toList();
-        return new ReleaseNames.Released(drops.finish(logs, release.version()).stream()
-                .map(ShardLog::shard)
-                .toList());
+        return new ReleaseNames.Released(
+                drops.finish(logs, release.version()).stream()
+                        .map(ShardLog::shard)
+                        .toList(),
+                shards.aheadMicros());
     }
 
     private Aliases.Page pageFrom(String from) {

@@ -4,6 +4,7 @@ import dev.shardlog.log.ShardLog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The shards that a writer owns, by number. */
@@ -20,6 +21,15 @@ final class OwnedShards {
     ShardLog writableLog(int shard) {
         OwnedShard owned = get(shard);
         return owned == null ? null : owned.writableLog();
+    }
+
+    /** By how much the timestamps of any are ahead of the cluster's time. */
+    long aheadMicros() {
+        return all.stream()
+                .flatMap(shard -> Stream.ofNullable(shard.writableLog()))
+                .mapToLong(ShardLog::aheadMicros)
+                .max()
+                .orElse(0);
     }
 
     List<OwnedShard> all() {

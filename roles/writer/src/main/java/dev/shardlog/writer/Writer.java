@@ -67,6 +67,7 @@ public final class Writer {
     private final Meters meters;
     private final SegmentPolicy steering;
     private final Linker linker;
+    private final DateWatch dates;
     private final FeedPacer pacer;
     private final Intake intake;
     private final TailCache cache;
@@ -99,6 +100,7 @@ public final class Writer {
         this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);
+        this.dates = new DateWatch(loop, metadata, shards);
         this.pacer = new FeedPacer(loop, network, metadata, shards, tuning.unreleasedBytes() / 4);
         this.intake = new Intake(loop, metadata, shards, contacts, pacer, tuning);
         this.cache = new TailCache(tuning.cacheBytes());
@@ -233,6 +235,7 @@ public final class Writer {
         intake.expire();
         tables.recount(metadata.state());
         fallback.watch();
+        dates.check();
         steer.request();
         List<OwnedShard> stuck = shards.all().stream()
                 .filter(shard -> shard.writableLog() == null)

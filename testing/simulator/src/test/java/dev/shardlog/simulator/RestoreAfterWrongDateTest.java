@@ -2,11 +2,12 @@ package dev.shardlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class RestoreAfterWrongDateTest {
@@ -25,13 +26,12 @@ class RestoreAfterWrongDateTest {
         Http.Answer refusal = scene.tryTo("PUT /_log/jobs/copy", JobScene.restoring("shop", scene.now()));
 
         assertThat(refusal.status()).isEqualTo(400);
-        String latest = refusal.json().at("/error/reason").asString().replaceAll(".*dated up to (\\S+),.*", "$1");
+        String latest = dateNamedBy(refusal);
         scene.restoreAndCheck("shop", latest, "copy", ledger);
         scene.restoreAndCheck("shop", earlyAt, "early", early);
     }
 
     @Test
-    @KnownBug(id = "wrong-140", failsWith = "what was acknowledged before the instant")
     void suchAnInstantIsRefusedOrRestoredWholeOnceTheDateHasCaughtUp() {
         scene.feedFor("shop", 2);
         restartWithDateAheadBy(Duration.ofMinutes(1));
@@ -47,6 +47,56 @@ class RestoreAfterWrongDateTest {
                     .as("what was acknowledged before the instant")
                     .isEqualTo(ledger);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDateThatIsSetBackUnderRunningNodesIsRememberedAcrossARestart(boolean writesMeanwhile) {
+        Map<String, Long> early = scene.feedFor("shop", 2);
+        String earlyAt = scene.now();
+        scene.feedFor("shop", 2);
+        setDateAheadBy(Duration.ofSeconds(30));
+        Map<String, Long> ledger = scene.feedFor("shop", 2);
+        setDateAheadBy(Duration.ZERO);
+        if (writesMeanwhile) {
+            ledger = scene.feedFor("shop", 2);
+        }
+        String at = scene.now();
+        scene.world.runFor(Duration.ofSeconds(70));
+        restartWithDateAheadBy(Duration.ZERO);
+
+        Http.Answer refusal = scene.tryTo("PUT /_log/jobs/copy", JobScene.restoring("shop", at));
+
+        assertThat(refusal.status()).isEqualTo(400);
+        String exact = dateNamedBy(refusal);
+        Map<String, Long> late = scene.feedFor("shop", 2);
+        String lateAt = scene.now();
+        scene.feedFor("shop", 1);
+        scene.restoreAndCheck("shop", exact, "copy", ledger);
+        scene.restoreAndCheck("shop", earlyAt, "early", early);
+        scene.restoreAndCheck("shop", lateAt, "late", late);
+    }
+
+    @Test
+    void anIndexThatIsDeletedWhileTheLogIsAheadIsFoundByItsWritesTimestamps() {
+        restartWithDateAheadBy(Duration.ofHours(2));
+        Map<String, Long> ledger = scene.feedFor("shop", 2);
+        restartWithDateAheadBy(Duration.ZERO);
+        String latest = dateNamedBy(scene.tryTo("PUT /_log/jobs/copy", JobScene.restoring("shop", scene.now())));
+
+        scene.ask("DELETE /shop", "");
+        scene.ask("PUT /shop/_doc/new", "{}");
+
+        scene.restoreAndCheck("shop", latest, "copy", ledger);
+    }
+
+    private static String dateNamedBy(Http.Answer refusal) {
+        return refusal.json().at("/error/reason").asString().replaceAll(".*dated up to (\\S+),.*", "$1");
+    }
+
+    private void setDateAheadBy(Duration skew) {
+        scene.cluster.names().forEach(node -> scene.cluster.skewClock(node, skew));
+        scene.world.runFor(Duration.ofSeconds(3));
     }
 
     private void restartWithDateAheadBy(Duration skew) {

@@ -34,7 +34,7 @@ final class DropFinisher {
     private final IndexClient.Log log;
     private final Map<String, CompletableFuture<Done>> running = new HashMap<>();
     private Set<String> seenBefore = Set.of();
-    private final Map<Long, CompletableFuture<?>> releases = new HashMap<>();
+    private final Map<Long, CompletableFuture<Long>> releases = new HashMap<>();
 
     DropFinisher(Access access, IndexClient.Log log) {
         this.access = access;
@@ -66,9 +66,10 @@ final class DropFinisher {
         CompletableFuture<Done> attempt = running.get(scope);
         if (attempt == null) {
             attempt = release(clearing.version())
-                    .thenCompose(dropped -> access.awaitTime())
-                    .thenCompose(known -> access.metadata
-                            .commit(finish(name, scope, clearing.version()))
+                    .thenCompose(aheadMicros ->
+                            access.awaitTime().thenApply(known -> access.metadata.nowMicros() + aheadMicros))
+                    .thenCompose(droppedMicros -> access.metadata
+                            .commit(finish(name, scope, clearing.version(), droppedMicros))
                             .exceptionally(Access::retryConflict))
                     .thenApply(finished -> Done.DONE);
             running.put(scope, attempt);
@@ -78,8 +79,8 @@ final class DropFinisher {
     }
 
     /** One attempt to see every shard finish the changes up to a version of the metadata. The names of one change share it. */
-    CompletableFuture<?> release(long version) {
-        CompletableFuture<?> attempt = releases.get(version);
+    CompletableFuture<Long> release(long version) {
+        CompletableFuture<Long> attempt = releases.get(version);
         if (attempt == null) {
             attempt = log.release(version, access.loop.nowNs() + NameHolder.WRITERS_TIMEOUT.toNanos());
             releases.put(version, attempt);
@@ -89,10 +90,10 @@ final class DropFinisher {
     }
 
     /** The mapping outlives every idempotency key, so that a replica which replays a write finds the same outcome. */
-    private Command.Put finish(String name, String scope, long clearingVersion) {
+    private Command.Put finish(String name, String scope, long clearingVersion, long droppedMicros) {
         return new Command.Put(
                 Map.of(Names.CLEARING + name, clearingVersion),
-                Retirement.once(access.metadata.state(), scope, access.metadata.nowMicros()),
+                Retirement.once(access.metadata.state(), scope, droppedMicros),
                 List.of(Names.CLEARING + name));
     }
 

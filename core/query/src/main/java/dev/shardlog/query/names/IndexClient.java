@@ -56,8 +56,8 @@ public final class IndexClient {
         /** Gives each shard's next position, once its owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
         CompletableFuture<Map<Integer, Long>> hold(HoldNames hold, int[] epochs, long deadlineNs);
 
-        /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. */
-        CompletableFuture<?> release(long version, long deadlineNs);
+        /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. Gives the microseconds by which timestamps are ahead of the date. */
+        CompletableFuture<Long> release(long version, long deadlineNs);
 
         /** One page of a shard, from a position below its tail. */
         CompletableFuture<List<LogRecord>> read(int shard, long from);

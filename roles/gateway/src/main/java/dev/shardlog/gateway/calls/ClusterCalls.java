@@ -27,7 +27,7 @@ public interface ClusterCalls {
     CompletableFuture<Map<Integer, Long>> hold(HoldNames hold, int[] epochs, long deadlineNs);
 
     /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. */
-    CompletableFuture<?> release(long version, long deadlineNs);
+    CompletableFuture<Long> release(long version, long deadlineNs);
 
     /** No {@link #append} has gone by a later version of the aliases. A writer may have told of it before the metadata. */
     long aliasesVersion();

@@ -19,7 +19,7 @@ public record DropLog(ClusterCalls cluster) implements IndexClient.Log {
     }
 
     @Override
-    public CompletableFuture<?> release(long version, long deadlineNs) {
+    public CompletableFuture<Long> release(long version, long deadlineNs) {
         return cluster.release(version, deadlineNs);
     }
 

@@ -60,7 +60,7 @@ public final class NetworkCalls implements ClusterCalls {
     }
 
     @Override
-    public CompletableFuture<?> release(long version, long deadlineNs) {
+    public CompletableFuture<Long> release(long version, long deadlineNs) {
         return router.release(version, deadlineNs);
     }
 

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.cluster.WrongDates;
 import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
@@ -24,10 +25,12 @@ import dev.shardlog.runtime.Periods;
 import dev.shardlog.runtime.Principal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -81,24 +84,46 @@ final class JobPlanner {
     private CompletableFuture<long[]> findStops(long[] tails, long atMicros, long nowMicros) {
         FutureWrites future = new FutureWrites(around, tails);
         long aheadMicros = around.metadata().nowMicros() + TOLERATED_SKEW_MICROS;
-        return future.latest().thenCompose(latest -> {
+        return future.latestBefore(tails).thenCompose(latest -> {
             boolean isAhead = latest > aheadMicros;
             if (atMicros > (isAhead ? latest : nowMicros)) {
                 throw Failure.invalid("that time is in the future; the cluster's is " + spell(nowMicros));
             }
-            CompletableFuture<long[]> found = new InstantFinder(around, atMicros).find(tails);
-            if (!isAhead || atMicros > aheadMicros) {
-                return found;
-            }
-            return found.thenCompose(stops -> future.latestNextAfter(stops).thenApply(next -> {
-                if (next > aheadMicros) {
-                    throw Failure.invalid(
-                            "the date was once ahead, so writes since then are dated up to " + spell(latest)
-                                    + ", and may have come before that time. Give that date for all of them, or a record's timestamp");
+            List<WrongDates.Span> wrong = new ArrayList<>();
+            // A time that has not come yet can only be meant as a timestamp.
+            if (atMicros <= aheadMicros) {
+                wrong.addAll(WrongDates.of(around.state()).spans());
+                if (isAhead) {
+                    wrong.add(new WrongDates.Span(aheadMicros, latest));
                 }
-                return stops;
-            }));
+            }
+            return new InstantFinder(around, atMicros)
+                    .find(tails)
+                    .thenCompose(stops -> wrong.isEmpty()
+                            ? completedFuture(stops)
+                            : future.nextAfter(stops)
+                                    .thenCompose(next -> future.latestBefore(stops)
+                                            .thenApply(last -> {
+                                                if (last != atMicros) {
+                                                    wrong.forEach(span -> requireLater(span, next, latest));
+                                                }
+                                                return stops;
+                                            })));
         });
+    }
+
+    /**
+     * Refuses to leave out writes with wrong dates, unless one that is dated before them all is left out too.
+     *
+     * @param next the timestamps of each shard's first write that would be left out
+     */
+    private static void requireLater(WrongDates.Span wrong, NavigableSet<Long> next, long latest) {
+        if (!next.isEmpty() && wrong.contains(next.first())) {
+            throw Failure.invalid(
+                    "the date was once ahead, so writes since then are dated up to "
+                            + spell(Math.min(latest, wrong.untilMicros()))
+                            + ", and may have come before that time. Give that date for all of them, or a record's exact timestamp");
+        }
     }
 
     /** Returns the source's scope. */
