@@ -195,6 +195,7 @@ class PairedFeaturesTest {
         assertThat(found("{'query_string':{'query':'2026-03-06','default_field':'at','time_zone':'+02:00'}}"))
                 .containsExactly("0");
         assertThat(found("{'query_string':{'query':'>5','default_field':'n'}}")).containsExactly("1");
+        assertThat(found("{'query_string':{'query':'<5'}}")).containsExactly("0");
     }
 
     @Test

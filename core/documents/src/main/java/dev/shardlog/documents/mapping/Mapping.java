@@ -182,13 +182,6 @@ public record Mapping(String index, long version, Map<String, Field> fields, Ind
                 && !field.options().late();
     }
 
-    /** As it may once have been: the metadata does not say since when the top of a mapping is {@code strict}. */
-    public Mapping withoutStrictTop() {
-        return definition.root().dynamic() == FieldOptions.Dynamic.STRICT
-                ? new Mapping(index, version, fields, definition.opened())
-                : this;
-    }
-
     boolean mayIgnoreMore() {
         return fields.size() <= MAX_FIELDS_TO_IGNORE;
     }

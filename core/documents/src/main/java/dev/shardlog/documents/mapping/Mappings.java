@@ -128,15 +128,24 @@ public final class Mappings {
         }
         Map<String, Field> fields = new HashMap<>();
         mapping.fields().forEach((path, field) -> {
-            String key = fieldPrefix(mapping.index()) + path;
-            Stored stored = state.values().get(key);
-            if (stored != null && stored.version() <= version) {
-                long widened = state.versionOf(key + WIDENED);
-                boolean same = !field.dynamicNumber() || (widened > 0 && widened <= version);
-                fields.put(path, same ? field : StoredField.decode(stored.bytes()));
+            Field then = typedAsOf(state, fieldPrefix(mapping.index()) + path, field, version);
+            if (then != null) {
+                fields.put(path, then);
             }
         });
         return new Mapping(mapping.index(), mapping.version(), fields, mapping.definition());
+    }
+
+    /** The same for the field under one key. Null if it came later. */
+    static @Nullable Field typedAsOf(ClusterState state, String key, Field field, long version) {
+        Stored stored = state.values().get(key);
+        if (stored == null || stored.version() > version) {
+            return null;
+        }
+        long widened = state.versionOf(key + WIDENED);
+        return !field.dynamicNumber() || (widened > 0 && widened <= version)
+                ? field
+                : StoredField.decode(stored.bytes());
     }
 
     /** Tells of a drop in the log, which a replica may read before it hears from the metadata. */

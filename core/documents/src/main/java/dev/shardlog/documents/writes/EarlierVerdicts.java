@@ -1,6 +1,7 @@
 package dev.shardlog.documents.writes;
 
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.MappingVersions;
 import dev.shardlog.documents.mapping.OverlookedFields;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;

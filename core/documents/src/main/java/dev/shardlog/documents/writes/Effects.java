@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Capacity;
 import dev.shardlog.documents.mapping.Deletion;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.MappingVersions;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.mapping.Shortages;

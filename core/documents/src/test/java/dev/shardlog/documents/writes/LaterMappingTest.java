@@ -297,12 +297,26 @@ class LaterMappingTest {
                 .isLessThan(20 * bytesAllocatedToReject(set("{'stock':{'berlin':'n/a'}}")));
     }
 
-    private long bytesAllocatedToReject(Write write) throws IOException {
+    @Test
+    void norDoThoseThatNameFieldsOfManyVersions() throws IOException {
+        create("{}");
+        for (int field = 0; field < 500; field++) {
+            change("{'properties':{'stock.s" + field + "':{'type':'long'}}}");
+        }
+        assertThat(takes(RULES_OF_0_5, upsert("{}"))).isTrue();
+
+        assertThat(bytesAllocatedToReject(IntStream.range(0, 500)
+                        .mapToObj(n -> set("{'stock.s" + n * 181 % 500 + "':'n/a'}"))
+                        .toArray(Write[]::new)))
+                .isLessThan(20 * bytesAllocatedToReject(set("{'stock':{'s0':'n/a'}}")));
+    }
+
+    private long bytesAllocatedToReject(Write... writes) throws IOException {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
         Effects.ShardEffects round = new Effects(shard, shard.mappings, shard.state).of(new Notes(shard, 0, 1));
         for (int position = 1; position <= 1000; position++) {
-            assertThat(round.apply(new LogRecord(position, 0, write, RULES_OF_0_5, 0)))
+            assertThat(round.apply(new LogRecord(position, 0, writes[position % writes.length], RULES_OF_0_5, 0)))
                     .matches(Outcome::isRefusal);
         }
         return threads.getCurrentThreadAllocatedBytes() - before;

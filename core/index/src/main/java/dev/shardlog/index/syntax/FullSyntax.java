@@ -63,7 +63,7 @@ final class FullSyntax extends QueryParser {
         if (name != null && !comparison.matches() && options.has("time_zone") && isDate(name)) {
             return leaves.range(name, text, true, text, true);
         }
-        if (name == null || !comparison.matches()) {
+        if ((name == null && !options.path("fields").isEmpty()) || !comparison.matches()) {
             Query words = leaves.words(name, text);
             run = text.contains(" ") ? words : null;
             return words;
