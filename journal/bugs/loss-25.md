@@ -36,14 +36,12 @@ A service or an indexer compares the archive's end with the state, which needs n
 |---|---|
 | The members read the bucket at their gates | They have no keys to it, and the metadata could not even take `declare-lost` while it is away |
 | Doubt after every gate with no leader | A leader that restarts quickly passes that way too, and a rolling restart would need the bucket |
-| Go on after some seconds without the bucket | A timer would carry safety, and after a restore the bucket is often the last to be reachable |
+| Wait for the bucket however long it takes | Built first. It failed `BucketOutageTest`, since brokers are promised to take writes in an outage of the bucket, and one dead bundled store would have stopped a cluster after a power loss |
 | Go on if the bucket refuses the node | A backup can hold keys that have been replaced since |
 
-**Cost.** After a power loss, nothing is written or read until the bucket answers, also on brokers. Three bundled stores answer only once all three run, if need be on an empty disk.
-The same holds for a writer or indexer that restarts after a lone member has, during one outage of the bucket. Nodes that kept running go on. Health says so, and `declare-lost` of the services gives the comparison up.
-With a sound bucket a start takes one listing, a few gets and two commits more; not measured.
+A node that has tried for 7 s lifts the doubt without an answer. The comparison is then made later, as before.
 
-`BucketOutageTest` had required writes after a restart of every node without the bucket. No node can tell that from a restored backup whose bucket is late, so the two cannot both hold. It now leaves the members running.
+**Cost.** A start without the bucket takes 7 s longer. One with no service and no indexer waits for them, or for their `declare-lost`. With a sound bucket it takes one listing, a few gets and two commits more; not measured.
 
 **Tests.** `ColdStartTest`, and `LaterHistoryTest.noShardOpensWhenEveryRunningNodeIsAsOldAsTheMetadata`. That one had asked whether the shard was open, which it is in the old state whatever happens. It now asks for an unchanged chain and a writer with no shard.
 
@@ -51,5 +49,7 @@ With a sound bucket a start takes one listing, a few gets and two commits more; 
 
 Every disk and the bucket go back together, as with a backup of a cluster and its bundled stores. Each byte that any node can read is then what a power loss at the time of the backup would have left, and after that the cluster must go on by itself. So no fix is possible.
 `ColdStartTest.aBackupOfEveryDiskAndOfTheBucketTakesNoWrite` is expected to fail. It is the same if nothing was archived after the backup, as in an outage of the bucket.
+
+So it is if the bucket is away for the start's first 7 s. No node can tell that from a power loss in an outage of the bucket, and there writes must go on. `aBackupOfEveryDiskTakesNoWriteHoweverLateTheBucketAnswers` is expected to fail.
 
 Three narrower cases raise no doubt, and have no test: a backup from before the archive's first object, one in which every service is declared lost, and one beside a member that kept running while it was cut off since before the backup.

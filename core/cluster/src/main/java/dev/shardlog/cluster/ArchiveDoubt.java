@@ -8,7 +8,8 @@ import java.util.Optional;
 
 /**
  * Marks a state that may be older than the archive in the bucket. Members that have all restarted cannot rule that out, since their
- * disks and those of the nodes that they heard may have gone back together. No writer or indexer joins until the two are compared.
+ * disks and those of the nodes that they heard may have gone back together. No writer or indexer joins until the two are compared, or the
+ * bucket has stayed away.
  */
 public final class ArchiveDoubt {
     private static final String KEY = "archive/doubt";

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -24,11 +23,11 @@ class BucketOutageTest {
     }
 
     @Test
-    void allButTheMetadataStartAndWriteOnBrokersWhileTheBucketIsDown() {
+    void aClusterStartsAndWritesOnBrokersWhileTheBucketIsDown() {
         Scene scene = new Scene(1, BROKERS);
         scene.call(0).await();
         SimBucket.Rule outage = scene.cluster.bucket().hold(call -> true);
-        restart(scene, EnumSet.complementOf(EnumSet.of(Role.METADATA)).toArray(Role[]::new));
+        restart(scene, Role.values());
         scene.world.await(scene.call(0).attempt(Duration.ofSeconds(10)));
 
         outage.lift();
