@@ -15,7 +15,6 @@ import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.indexer.snapshot.SnapshotManifest;
 import dev.shardlog.indexer.snapshot.Twin;
 import dev.shardlog.runtime.Wire;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
 import java.util.List;
@@ -60,7 +59,6 @@ class DamagedBasesTest {
     }
 
     @Test
-    @KnownBug(id = "loss-207", failsWith = "no sound snapshot")
     void aRestoreNeedsNoScrubToGetPastDamagedPacks() {
         Base oldest = oldestAfterCleanup();
         Map<String, Long> ledger = scene.feedFor("shop", 1);

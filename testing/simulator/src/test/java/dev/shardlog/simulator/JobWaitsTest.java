@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.Base;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.indexer.snapshot.Twin;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.messages.ReplayMessages;
 import dev.shardlog.reader.Fetch;
@@ -49,7 +50,8 @@ class JobWaitsTest {
                 // The rule's own refusals are always transient.
                 throw error;
             }
-            return false;
+            // A base's second copy would hide the error.
+            return manifests.stream().map(Twin::keyOf).anyMatch(call.key()::equals);
         });
 
         scene.restoreAndCheck("shop", at, "copy", ledger);

@@ -10,6 +10,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.indexer.snapshot.Twin;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.recovery.Declarations;
 import dev.shardlog.testkit.Wires;
@@ -127,7 +128,9 @@ class RestoreTest {
         List<Base> bases = Bases.of(scene.cluster.state()).all();
         assertThat(bases).isNotEmpty();
         Map<String, Long> ledger = scene.feedFor("shop", 5);
-        bases.forEach(base -> scene.cluster.bucket().lose(base.manifest()));
+        bases.stream()
+                .flatMap(base -> Stream.of(base.manifest(), Twin.keyOf(base.manifest())))
+                .forEach(scene.cluster.bucket()::lose);
         scene.restoreAndCheck("shop", scene.now(), "copy", ledger);
     }
 

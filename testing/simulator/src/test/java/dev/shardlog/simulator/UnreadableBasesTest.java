@@ -2,16 +2,17 @@ package dev.shardlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.cluster.Base;
 import dev.shardlog.cluster.Bases;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.indexer.snapshot.Twin;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -81,7 +82,7 @@ class UnreadableBasesTest {
         scene.world.runFor(Duration.ofMinutes(6));
         Map<String, Long> ledger = scene.feedFor("shop", 5);
         List<String> manifests = Bases.of(scene.cluster.state()).all().stream()
-                .map(Base::manifest)
+                .flatMap(base -> Stream.of(base.manifest(), Twin.keyOf(base.manifest())))
                 .toList();
         SimBucket.Rule errors = failGets(scene, manifests::contains);
 

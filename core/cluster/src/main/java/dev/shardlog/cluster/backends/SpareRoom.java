@@ -23,7 +23,9 @@ public final class SpareRoom {
     public SpareRoom(Loop loop, Metadata metadata, Predicate<ClusterState> makesCopies) {
         loop.every(MEASURE_EVERY, () -> {
             ClusterState state = metadata.state();
-            if (makesCopies.test(state) && BundledStore.holds(state, LogArchive.BACKEND)) {
+            if (makesCopies.test(state)
+                    && state.backends().containsKey(LogArchive.BACKEND)
+                    && BundledStore.holds(state, LogArchive.BACKEND)) {
                 loop.detach(metadata.conditions().thenAccept(conditions -> cramped = crampedStores(state, conditions)));
             } else {
                 cramped = List.of();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.Base;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Recoveries;
 import dev.shardlog.documents.writes.AppliedEpochs;
 import dev.shardlog.documents.writes.Notes;
@@ -138,8 +137,7 @@ final class ScratchCopy {
         if (base == null) {
             return Done.now();
         }
-        SnapshotObjects objects =
-                new SnapshotObjects(around, new Partition(base.partition(), base.shards(), List.of()));
+        SnapshotObjects objects = new SnapshotObjects(around, base);
         return persist(() -> objects.manifestAt(base.manifest()))
                 .thenCompose(manifest -> onFiles(() -> requireRoom(manifest))
                         .thenCompose(
