@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link Base}s, and the log that has to be kept from them on. Each shard keeps the newest base that is older than the
+ * The {@link Base}s, and the log that has to be kept from them on. Each shard keeps the furthest base that is older than the
  * retention and has been read back, and all after it.
  * So every instant of the retention has a base before it. Bases age by {@link ElapsedTime}.
  *
@@ -108,7 +108,7 @@ public final class Bases {
     public long needed(int shard) {
         long needed = Long.MAX_VALUE;
         if (areKept(state)) {
-            Base oldest = newestExpired(shard);
+            Base oldest = furthestExpired(shard);
             needed = oldest == null ? 0 : oldest.positionOf(shard);
         }
         for (long[] hold : holds) {
@@ -117,10 +117,12 @@ public final class Bases {
         return needed;
     }
 
-    private @Nullable Base newestExpired(int shard) {
-        return ofShard(shard).reversed().stream()
+    /** A new partition's first base can be behind its parent's last, although it is younger. */
+    private @Nullable Base furthestExpired(int shard) {
+        return ofShard(shard).stream()
                 .filter(base -> isExpired(base) && !base.unchecked())
-                .findFirst()
+                .max(Comparator.<Base>comparingLong(base -> base.positionOf(shard))
+                        .thenComparing(AGE))
                 .orElse(null);
     }
 
@@ -163,7 +165,7 @@ public final class Bases {
     private List<String> needless() {
         Set<String> kept = new HashSet<>();
         byShard.forEach((shard, bases) -> {
-            Base oldest = newestExpired(shard);
+            Base oldest = furthestExpired(shard);
             long held = holds.stream().mapToLong(hold -> hold[shard]).min().orElse(Long.MAX_VALUE);
             bases.stream()
                     .filter(base -> base.positionOf(shard) >= held
