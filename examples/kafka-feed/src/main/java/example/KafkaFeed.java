@@ -14,6 +14,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,11 +72,13 @@ public final class KafkaFeed {
     /** Gives each partition a thread, also those that are added later. */
     private void run() throws InterruptedException {
         for (int started = 0; ; Thread.sleep(POLL)) {
+            // Any partition may stop the run, and none may have been copied under another name by then.
+            Map<TopicPartition, String> names = new HashMap<>();
             for (int partitions = requireSameTopic().partitions().size(); started < partitions; started++) {
                 TopicPartition partition = new TopicPartition(topic.name(), started);
-                String name = producerOf(partition);
-                Thread.ofPlatform().start(() -> copy(partition, name));
+                names.put(partition, producerOf(partition));
             }
+            names.forEach((partition, name) -> Thread.ofPlatform().start(() -> copy(partition, name)));
         }
     }
 

@@ -26,6 +26,10 @@ public final class Steps {
                         send(out, 0, null, SALE);
                         send(out, 0, "sku", "sold");
                     }
+                    case "widen" ->
+                        admin.createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(48)))
+                                .all()
+                                .get();
                     case "grow" -> {
                         admin.createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(4)))
                                 .all()

@@ -150,6 +150,21 @@ class KafkaFeedTest {
         }
     }
 
+    @Test
+    void aRunThatAsksForTheEarlierFeedCopiesNoPartition() throws Exception {
+        ClusterFile cluster = startBoth();
+        try (ShardlogClient client = ShardlogClient.connect(cluster.urls(), cluster.token())) {
+            steps("widen", "sell");
+            await(await(client.takeProducer("kafka.moves-47", ProducerOptions.DEFAULT))
+                    .append(1, List.of(Write.upsert("stock", "sku", "{\"sold\":0}"))));
+
+            assertThat(start(feed(cluster, "stock")).waitFor()).isOne();
+
+            assertThat(await(client.http().call("GET", "/_log/producers", "")).path("producers"))
+                    .hasSize(1);
+        }
+    }
+
     private void steps(String... steps) throws IOException, InterruptedException {
         ProcessBuilder command = kafka("steps", "src/test/resources/kafka/Steps.java", servers);
         command.command().addAll(List.of(steps));
