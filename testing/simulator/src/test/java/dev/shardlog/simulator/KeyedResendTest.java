@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -56,6 +57,17 @@ class KeyedResendTest {
         scene.world.runFor(Duration.ofSeconds(30));
 
         assertThat(scene.cluster.state().layout().replicasOf(0)).hasSize(1);
+        assertThat(send("plain/_doc/%d", 0)).isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"plain,shop", "v2,plain"})
+    void anAliasThatComesAfterTheIndexWasDeletedChangesNoTerm(String index, String alias) {
+        JsonNode first = send("plain/_doc/%d", 0);
+
+        scene.ask("DELETE /plain", "");
+        scene.ask("PUT /" + index, "{'aliases':{'" + alias + "':{}}}");
+
         assertThat(send("plain/_doc/%d", 0)).isEqualTo(first);
     }
 

@@ -174,7 +174,10 @@ public final class NameChange {
                                         alias.getKey(),
                                         List.copyOf(alias.getValue().values())),
                                 alias.getKey())))
-                .filter(name -> Names.isIndex(state, name) && terms.applyAsLong(name) == PrimaryTerms.PLAIN)
+                // A deleted index may have taken a keyed write too.
+                .filter(name ->
+                        Names.isIndex(state, name) || Names.of(state, name).generation() > 0)
+                .filter(name -> terms.applyAsLong(name) == PrimaryTerms.PLAIN)
                 .distinct()
                 .toList();
     }
