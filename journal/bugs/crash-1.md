@@ -24,5 +24,8 @@ That was not enough, since the whole sources had been forgotten by the time the 
 **Cost.** An update past the limit is applied and answered as usual, with `get.error` in place of its source: the gateway cannot know a document's size before it logs the write.
 At first it got a 500, which hid its result and version and invited a resend. Sources may take a twelfth of an indexer's heap. Speed was not measured.
 
+**A race that other changes uncovered.** A replica could apply a whole bulk before the gateway's question came, and push out all but its last sources. `ReturnedSourcesTest` had passed by the order of its events.
+Applying now waits up to 0.1 s before it pushes out sources that young.
+
 **Left.** An answer with over 32 MiB of sources still lacks some, which is a stated limit. So may a smaller one whose whole documents pass an indexer's budget before they are asked for, as when several gateways
 ask for much at once. A keyed update keeps its whole source on disk for ten minutes. Other indexes in the same shard wait for the costly writes before theirs.

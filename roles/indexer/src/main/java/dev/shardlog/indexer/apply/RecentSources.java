@@ -1,6 +1,7 @@
 package dev.shardlog.indexer.apply;
 
 import dev.shardlog.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 
 /**
@@ -8,6 +9,8 @@ import java.util.ArrayDeque;
  * oldest go first. It lives on the loop.
  */
 public final class RecentSources {
+    private static final Duration TIME_TO_ASK = Duration.ofMillis(100);
+
     private record Held(long bytes, long sinceNs, Runnable forget) {}
 
     private final Loop loop;
@@ -22,6 +25,11 @@ public final class RecentSources {
 
     public long bytes() {
         return bytes;
+    }
+
+    /** Whether the next round would push out sources whose question may still be on its way. */
+    public boolean isOutrunning() {
+        return bytes > maxBytes && !loop.hasElapsed(oldestFirst.getFirst().sinceNs(), TIME_TO_ASK);
     }
 
     void makeRoom() {

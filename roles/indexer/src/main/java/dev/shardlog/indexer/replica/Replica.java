@@ -182,7 +182,7 @@ public final class Replica implements LocalCopy {
             return;
         }
         order.choose(applied, frontier.applied());
-        shortOfHeap = memory.isFull();
+        shortOfHeap = memory.isFull() || around.sources().isOutrunning();
         List<Applier.Work> works =
                 full || shortOfHeap ? List.of() : feeds.work(unread(), isFull() ? duties.reach() : null);
         if (works.isEmpty() && !installing) {
