@@ -112,6 +112,8 @@ final class SlowLinkOrdersTest {
                 "PUT /a#-2/_alias/all",
                 "POST /_aliases {'actions':[{'remove':{'index':'*','alias':'a#'}},{'add':{'index':'a#-2','alias':'a#'}}]}",
                 "POST /_aliases {'actions':[{'remove_index':{'index':'a#-1'}}]}",
+                "PUT /a#-3",
+                "POST /_aliases {'actions':[{'remove':{'index':'a#-*','alias':'a#'}},{'add':{'index':'a#-2','alias':'a#'}},{'remove_index':{'index':'a#-3'}}]}",
                 "DELETE /a#-2/_alias/*",
                 "DELETE /a#-2")) {
             Wires.Rule busy = world.wires().hold(message -> message.request() instanceof CommitCommand);

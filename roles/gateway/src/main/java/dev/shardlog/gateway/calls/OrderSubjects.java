@@ -118,7 +118,10 @@ public final class OrderSubjects {
         String alias = call.optional("name");
         List<String> indexes = alias == null ? namesIn(body, "index", "indices") : inPath(call);
         List<String> aliases = alias == null ? namesIn(body, "alias", "aliases") : List.of(alias.split(",", -1));
-        boolean deletes = body.findValue("remove_index") != null;
+        List<String> deleted = body.findValues("remove_index").stream()
+                .flatMap(action -> namesIn(action, "index", "indices").stream())
+                .toList();
+        boolean deletes = !deleted.isEmpty();
         boolean anyAlias = hasPattern(aliases) || deletes;
         List<String> whole = named(WHOLE_ALIAS, exact(aliases));
         if (!anyAlias && !hasPattern(indexes)) {
@@ -138,8 +141,12 @@ public final class OrderSubjects {
             return aboutNames(own, deletes ? concat(yieldsTo, named(MAPPED, indexes)) : yieldsTo, List.of());
         }
         List<String> overtakes = concat(own, List.of(INDEX_PATTERN));
-        List<String> yieldsTo = concat(own, deletes ? List.of(ANY_INDEX, ANY_MAPPED) : List.of(ANY_INDEX));
-        return anyAlias ? new Subjects(overtakes, yieldsTo).and(SWEEP) : aboutNames(overtakes, yieldsTo, List.of());
+        List<String> yieldsTo = concat(
+                concat(own, concat(named(ALIASED, exact(deleted)), named(MAPPED, exact(deleted)))),
+                deletes ? List.of(ANY_INDEX, ANY_MAPPED) : List.of(ANY_INDEX));
+        return hasPattern(aliases) || hasPattern(deleted)
+                ? new Subjects(overtakes, yieldsTo).and(SWEEP)
+                : aboutNames(overtakes, yieldsTo, List.of());
     }
 
     /** Its name may be an alias, whose indexes only a state can tell. */
