@@ -104,6 +104,13 @@ public interface Metadata {
     /** Whether other nodes' clocks have been read. No write should be dated before that. */
     boolean knowsTime();
 
+    /** Throws a transient failure unless it does. */
+    default void requireTime() {
+        if (!knowsTime()) {
+            throw Failure.retryable("this node does not know the cluster's time yet");
+        }
+    }
+
     /** What each running node last said of itself, by name. */
     CompletableFuture<Map<String, Condition>> conditions();
 

@@ -4,6 +4,7 @@ import static dev.shardlog.client.api.HttpApi.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.client.api.TokenList;
 import dev.shardlog.cluster.Command;
@@ -249,6 +250,9 @@ POST /_bulk | {"delete": {"_index": "NAME", "_id": "1"}};
 
         served.cluster.knowsTime = false;
         assertThat(status(day, "GET /", "")).isEqualTo(503);
+        assertThatThrownBy(() -> await(
+                        served.api.call("PUT", "/_tokens/brief", "{\"rights\":[\"read\"],\"expires_in\":\"20s\"}")))
+                .hasMessageContaining("the cluster's time");
         served.cluster.knowsTime = true;
         assertThat(status(day, "GET /", "")).isEqualTo(200);
     }

@@ -60,9 +60,10 @@ public final class Access {
 
     /** Until then this node has only its own clock, which may be wrong. */
     public CompletableFuture<Done> awaitTime() {
-        return persist(() -> metadata.knowsTime()
-                ? Done.now()
-                : failedFuture(Failure.retryable("this node does not know the cluster's time yet")));
+        return persist(() -> {
+            metadata.requireTime();
+            return Done.now();
+        });
     }
 
     /** The state to search by. With any other, a search could miss a refresh or a change of names. */

@@ -93,6 +93,12 @@ public final class Surveyor {
         return metadata.nowMicros();
     }
 
+    /** The same for a date that is kept. It throws while this node has only its own clock. */
+    public long knownMicros() {
+        metadata.requireTime();
+        return nowMicros();
+    }
+
     /** Never fails. */
     public CompletableFuture<Survey> survey() {
         CompletableFuture<Optional<Map<String, Condition>>> conditions = conditions();

@@ -70,8 +70,8 @@ public final class TokenBook implements Tokens {
             Entry entry = stored == null ? null : Entry.of(stored);
             if (entry != null && entry.hasSecret(parts.group(3))) {
                 Principal known = entry.principal();
-                if (known.expiresAt() != null && !metadata.knowsTime()) {
-                    throw Failure.retryable("this node does not know the cluster's time yet");
+                if (known.expiresAt() != null) {
+                    metadata.requireTime();
                 }
                 if (known.expiresAt() != null && metadata.nowMicros() >= known.expiresAt()) {
                     throw new Failure(Failure.Kind.DENIED, "the token '" + known.name() + "' has expired");

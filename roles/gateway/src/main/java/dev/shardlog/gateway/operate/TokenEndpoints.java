@@ -131,7 +131,7 @@ public final class TokenEndpoints {
                 .orElseThrow(() -> Failure.invalid(
                         "'expires_in' must be " + Periods.EXPECTED + ", up to " + LONGEST_LIFE.toDays() + "d"));
         return Math.min(
-                surveyor.nowMicros() + TimeUnit.MICROSECONDS.convert(life),
+                surveyor.knownMicros() + TimeUnit.MICROSECONDS.convert(life),
                 requireNonNullElse(creator.expiresAt(), Long.MAX_VALUE));
     }
 
