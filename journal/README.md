@@ -175,6 +175,10 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [One partition on real machines](one-partition-on-machines.md) | What the network costs, before the full size is tried |
 | [The storefront at full size](full-size.md) | What 720 cores hold, what faults cost there, and where the cores go |
 | [Running in containers](containers.md) | Who says that a cluster is new, probes, handing over, limited tokens, and why erasure waits |
+| [Witnesses](witnesses.md) | Which disks note a shard's end, and what that costs |
+| [The names of packs](pack-names.md) | How the copy of the brokers' log is found without a listing |
+| [Differences that stay](differences-that-stay.md) | Why some answers are not OpenSearch's, and suspected wrong answers |
+| [Suspected crashes](suspected-crashes.md) | What came of each |
 | [Many changes at once](working-side-by-side.md) | What a shared machine cost |
 
 ## Bugs
