@@ -45,6 +45,7 @@ final class Reconciler {
 
     private Supplier<List<Linked>> changes;
     private long lossesToDamage;
+    private boolean hasJudgedDisk;
 
     Reconciler(BrokerPeers peers, Presence presence, BlockStore store, ReceiptFiles receipts, BrokerTuning tuning) {
         this.loop = peers.loop();
@@ -60,21 +61,54 @@ final class Reconciler {
     void start() {
         survey();
         loop.every(EVERY, this::survey);
+        registry.onChange(() -> {
+            if (!hasJudgedDisk && hasJoined()) {
+                absorbChanges();
+                judgeDisk();
+            }
+        });
+    }
+
+    private Holder self() {
+        return new Holder(presence.name(), presence.incarnation());
+    }
+
+    /** A view that shows this run also shows every segment that was linked before the run began. */
+    private boolean hasJoined() {
+        return registry.servers().stream().anyMatch(server -> server.holder().equals(self()));
+    }
+
+    /** The number of open segments that were begun without this run. */
+    private long unended() {
+        return unsettled.values().stream()
+                .filter(segment -> !(segment.fate() instanceof Fate.Ended)
+                        && !segment.placement().holders().contains(self()))
+                .count();
+    }
+
+    private boolean knowsAllEnds() {
+        return unended() == 0 && !registry.isRebuilding();
+    }
+
+    private void judgeDisk() {
+        hasJudgedDisk = true;
+        if (knowsAllEnds()) {
+            receipts.forgetEarlierRuns();
+        } else {
+            receipts.keepEarlierRuns();
+        }
     }
 
     private void survey() {
-        Holder self = new Holder(presence.name(), presence.incarnation());
-        // A view that shows this run also shows every segment that was linked before the run began.
-        if (registry.servers().stream().noneMatch(server -> server.holder().equals(self))) {
+        if (!hasJoined()) {
             presence.report(new Condition("joining the cluster", store.figures()));
             return;
         }
         Set<SegmentId> shortNow = new HashSet<>();
         List<Linked> lacking = new ArrayList<>();
-        int unended = 0;
         absorbChanges();
         for (Linked segment : List.copyOf(unsettled.values())) {
-            boolean writtenHere = segment.placement().holders().contains(self);
+            boolean writtenHere = segment.placement().holders().contains(self());
             boolean ended = segment.fate() instanceof Fate.Ended;
             if (!refill.missing(segment).isEmpty()) {
                 shortNow.add(segment.id());
@@ -82,24 +116,18 @@ final class Reconciler {
                     lacking.add(segment);
                 }
             }
-            if (!ended && !writtenHere) {
-                unended++;
-            }
             if (ended && !shortNow.contains(segment.id())) {
                 unsettled.remove(segment.id());
             }
         }
-        boolean knowsAllEnds = unended == 0 && !registry.isRebuilding();
-        if (knowsAllEnds) {
-            receipts.forgetEarlierRuns();
-        }
-        if (knowsAllEnds && shortNow.isEmpty()) {
+        judgeDisk();
+        if (knowsAllEnds() && shortNow.isEmpty()) {
             store.releaseSalvaged();
         }
         shortBefore = shortNow;
         refill.want(lacking);
         relocator.tend();
-        report(lacking.size(), unended);
+        report(lacking.size(), unended());
     }
 
     private void absorbChanges() {
@@ -117,7 +145,7 @@ final class Reconciler {
         }
     }
 
-    private void report(int lacking, int unended) {
+    private void report(int lacking, long unended) {
         List<String> reasons = new ArrayList<>();
         if (store.isFull()) {
             reasons.add("free disk space");

@@ -5,6 +5,7 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Wire;
 import dev.shardlog.runtime.Worker;
@@ -63,6 +64,10 @@ public final class ReceiptFiles {
     private final Map<SegmentId, OffsetSet> inherited = new TreeMap<>();
     private final @Nullable Contents[] durable = new Contents[NAMES.size()];
     private List<Long> runsSinceEmpty = List.of();
+
+    /** Pending while the lists of a new disk may be about to say that it lacks nothing. */
+    private final CompletableFuture<Done> judged = new CompletableFuture<>();
+
     private int slot;
     private int syncs;
     private boolean syncIsDue;
@@ -109,6 +114,8 @@ public final class ReceiptFiles {
                         .distinct()
                         .limit(MAX_RUNS)
                         .toList();
+            } else {
+                judged.complete(Done.DONE);
             }
             Contents first = contents();
             return worker.run(() -> create(first)).handle((created, diskFull) -> {
@@ -133,9 +140,24 @@ public final class ReceiptFiles {
                 : Long.MAX_VALUE;
     }
 
-    /** Notes blocks that the store has synced. They may be confirmed once it completes, which it does in the order of calls. */
+    /**
+     * Notes blocks that the store has synced. They may be confirmed once it completes, and by then those of earlier calls are noted too.
+     * A new disk first stops counting as emptied, if it can, or a rebuild would wait for the very disks that hold these blocks.
+     */
     public CompletableFuture<Done> add(List<Block> blocks) {
-        return log.add(blocks);
+        if (judged.isDone()) {
+            return log.add(blocks);
+        }
+        // Writes go on without the metadata.
+        loop.schedule(loop.timings().metadataHedge(), this::keepEarlierRuns);
+        return log.add(blocks).thenCompose(noted -> judged);
+    }
+
+    /** Called when a segment may be open that names an earlier run of this broker. */
+    public void keepEarlierRuns() {
+        if (!runsSinceEmpty.isEmpty()) {
+            judged.complete(Done.DONE);
+        }
     }
 
     /** Called while no segment is open that names an earlier run of this broker. */
@@ -185,6 +207,9 @@ public final class ReceiptFiles {
         });
         loop.after(noted, () -> {
             busy = false;
+            if (contents.runsSinceEmpty().isEmpty()) {
+                judged.complete(Done.DONE);
+            }
             if (syncIsDue) {
                 sync();
             }
@@ -204,11 +229,28 @@ public final class ReceiptFiles {
             // A data file's header may be damaged too, so its size is the only sign.
             boolean holdsBlocks =
                     file.size() > FileFrames.FIRST_AT && !ReceiptLog.isIn(file) && soundBytes(file) == null;
-            if (holdsBlocks) {
-                disk.rename(name, DataFile.nameOf(id));
-                disk.syncFolder();
+            if (!holdsBlocks) {
+                return false;
             }
-            return holdsBlocks;
+        }
+        // A folder with no list passes for an emptied one, so one of the names is in use at every moment.
+        List<String> lists = NAMES.contains(name) ? NAMES : List.of();
+        markMissingAsDamaged(disk, lists);
+        disk.rename(name, DataFile.nameOf(id));
+        disk.syncFolder();
+        markMissingAsDamaged(disk, lists);
+        return true;
+    }
+
+    private static void markMissingAsDamaged(Disk disk, List<String> lists) throws IOException {
+        try {
+            for (String name : lists) {
+                if (!disk.names().contains(name)) {
+                    disk.replace(name, new byte[1]);
+                }
+            }
+        } catch (Failure diskFull) {
+            // The broker still has to start. At worst it counts as emptied, which makes a takeover wait.
         }
     }
 
