@@ -139,6 +139,8 @@ Ending scrolls, slow clients and connections, and forgetting sources, while the 
 
 - **By arithmetic.** Mappings are on every node's heap, up to 160 MB at the limit of 400,000 fields. That does not fit a heap of under about 1 GiB beside full fields, and a writer's pool does not count them.
   Test: `IndexerMemoryTest.theMostMappingsFitASmallHeapBesideItsFields`.
+- **By arithmetic.** The limits' largest values add up to more than the heap. The sum at one moment is less only if each use gives way in time, which its test assumes.
+  A second reader, a model, therefore judged that test weaker, and the old one is back: `IndexerMemoryTest.anIndexersLargestLimitsAddUpToLessThanItsHeap`.
 - **By reading.** Unsent messages between nodes, connections of the binary protocol and [reads of a backend](crash-485.md) have bounds of their own outside the pool.
 - **By reading.** A relief's segment is not refused, and the upgrade from 0.2.0 indexes all its fields, whatever the heap. A merge that has waited for a second while no other ran may pass the fields' sum by what it holds itself.
 - The pool goes by estimates. It does not count segments' read buffers, a merge's copy of one column or terms' indexes. The join under heavy updates in 256 MB was not run again.

@@ -89,6 +89,21 @@ class IndexerMemoryTest {
                 .isLessThan(heap);
     }
 
+    /** The pool goes by estimates, and a merge that has waited may overdraw it, so only this would bound every load. */
+    @Test
+    @KnownBug(id = "crash-4", failsWith = "the limits together")
+    void anIndexersLargestLimitsAddUpToLessThanItsHeap() {
+        long heap = 1L << 30;
+        IndexerTuning tuning = IndexerTuning.forMachine(heap, heap * 2 / 3, 4);
+        assertThat(3 * tuning.bufferBytes()
+                        + tuning.cacheBytes()
+                        + tuning.searchBytes()
+                        + tuning.fieldBytes()
+                        + tuning.changedBytes())
+                .as("the limits together")
+                .isLessThan(heap);
+    }
+
     @Test
     @KnownBug(id = "crash-4", failsWith = "the most mappings beside full segments")
     void theMostMappingsFitASmallHeapBesideItsFields() {

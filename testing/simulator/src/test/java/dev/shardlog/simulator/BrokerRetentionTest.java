@@ -341,8 +341,7 @@ final class BrokerRetentionTest {
         }
         assertThat(scene.verify()).isGreaterThan(200);
         awaitFreed(scene);
-        // A file is rewritten only once none of its segments has died for a while, and later ones are still moving.
-        scene.until("no disk has it", () -> !isOnADisk(scene));
+        assertThat(isOnADisk(scene)).isFalse();
     }
 
     @Test

@@ -87,8 +87,9 @@ class CutLinkTest {
     }
 
     /** A failed link delivers what it holds once it works again. Only the copies that went round it have been turned away. */
-    @Test
-    void aWriteThatAFailedLinkStillHoldsIsNotSaidToBeUnlogged() {
+    @ParameterizedTest(name = "the next write goes through {0}, and the late one lands: {1}")
+    @CsvSource({"writer-1, true", "indexer-1, false"})
+    void aWriteThatAFailedLinkStillHoldsIsNotSaidToBeUnlogged(String nextGateway, boolean lands) {
         Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 1, Duration.ofHours(1)), SimCluster.BROKERS);
         Http http = new Http(scene.cluster, "shop");
         scene.runMillis(11_000);
@@ -101,16 +102,17 @@ class CutLinkTest {
         int status = scene.world.await(answer).status();
 
         outage.lift();
-        // Through the same gateway, it would have the same producer, and the late copy would be refused for its older
-        // sequence.
+        // Through the same gateway, it has the same producer, so the late copy's older sequence is refused.
         CompletableFuture<Http.Answer> other = new CompletableFuture<>();
-        http.sendTo("writer-1", "PUT /shop/_doc/other", "{}", null, other::complete);
+        http.sendTo(nextGateway, "PUT /shop/_doc/other", "{}", null, other::complete);
         assertThat(scene.world.await(other).isOk()).isTrue();
         link.lift();
         scene.runMillis(1000);
 
-        assertThat(http.await("GET /shop/_doc/late", "").path("found").asBoolean())
-                .isTrue();
-        assertThat(status).as("the status of a write that landed").isEqualTo(500);
+        assertThat(http.await("POST /shop/_mget", "{\"ids\":[\"late\"]}")
+                        .requiredAt("/docs/0/found")
+                        .asBoolean())
+                .isEqualTo(lands);
+        assertThat(status).as("the status of a write that could land").isEqualTo(500);
     }
 }

@@ -3,6 +3,7 @@ package dev.shardlog.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
@@ -48,12 +49,22 @@ final class ShortStallTest {
         cluster.node(SLOW).pause();
         CompletableFuture<Integer> answered = send(OTHER, later);
         world.runFor(Duration.ofMillis(stallMillis));
+        assertTheLaterOrderHolds();
+        // An answer waits a second at most for a node that has stalled.
+        if (stallMillis > 1000) {
+            assertThat(answered).isCompletedWithValue(200);
+        }
 
         cluster.node(SLOW).resume();
 
         assertThat(world.await(read.orElseGet(() -> send(SLOW, order)))).isEqualTo(503);
         assertThat(world.await(answered)).isEqualTo(200);
         assertThat(world.await(send(OTHER, "GET /blue"))).isEqualTo(200);
+        assertTheLaterOrderHolds();
+    }
+
+    private void assertTheLaterOrderHolds() {
+        assertThat(cluster.state().values()).containsKey(Mappings.INDEXES + "blue");
         assertThat(cluster.state().consumers()).containsKey("store");
         assertThat(cluster.state().settings().retentionMillis()).isGreaterThan(5_000);
     }
