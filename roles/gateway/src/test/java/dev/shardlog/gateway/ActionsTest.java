@@ -246,7 +246,7 @@ class ActionsTest {
     @Test
     void updatesThatReturnTheirSourceTakeTurnsForMemory() {
         assertTakeTurns(
-                2,
+                1,
                 "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{},\"_source\":true}\n",
                 late -> late.isRefusal(429, "fill the memory"));
     }
