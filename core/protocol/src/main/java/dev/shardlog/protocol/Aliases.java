@@ -61,14 +61,19 @@ public record Aliases(long version, Map<String, Alias> byName) {
         /** A producer resolves names itself, so it needs those that lead to its own indexes too. */
         @Override
         public Page shownTo(Principal limited, Page page) {
-            Map<String, Alias> own = new TreeMap<>(page.part().byName());
-            own.entrySet().removeIf(alias -> {
-                String index = alias.getValue().index();
-                List<String> indexes =
-                        index == null ? page.unwritable().getOrDefault(alias.getKey(), List.of()) : List.of(index);
-                return !limited.mayUse(alias.getKey()) && indexes.stream().noneMatch(limited::mayUse);
+            Map<String, Alias> own = new TreeMap<>();
+            page.part().byName().forEach((name, alias) -> {
+                String index = alias.index();
+                List<String> indexes = index == null ? page.unwritable().getOrDefault(name, List.of()) : List.of(index);
+                Alias shown = withOwnPast(limited, name, alias);
+                if (limited.mayUse(name) || indexes.stream().anyMatch(limited::mayUse)) {
+                    own.put(name, shown);
+                } else if (shown.former().stream()
+                        .anyMatch(former -> former.index() != null && limited.mayUse(former.index()))) {
+                    // Its writes may still be under way to the index that the alias has left.
+                    own.put(name, new Alias(null, shown.former(), shown.complete()));
+                }
             });
-            own.replaceAll((name, alias) -> withOwnPast(limited, name, alias));
             return new Page(new Aliases(page.part().version(), own), page.next());
         }
 

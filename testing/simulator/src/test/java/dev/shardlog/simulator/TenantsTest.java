@@ -122,6 +122,22 @@ class TenantsTest {
         assertThat(aliasesShownTo("a-*").part().mayStay("moved", "a-1")).isTrue();
     }
 
+    @Test
+    void aProducerLearnsThatItsIndexStillExistsOnceItsAliasHasLeftForAForeignOne() {
+        http.await("PUT /a-1", "{\"aliases\":{\"moved\":{}}}");
+        http.await("PUT /secret-1", "");
+        http.await("POST /_aliases", """
+                {"actions": [{"remove": {"index": "a-1", "alias": "moved"}},
+                  {"add": {"index": "secret-1", "alias": "moved"}}]}""");
+        scene.runMillis(500);
+
+        Aliases.Page shown = aliasesShownTo("a-*");
+
+        assertThat(shown.part().mayStay("moved", "a-1")).isTrue();
+        assertThat(shown.part().indexOf("moved")).isNull();
+        assertThat(shown.toString()).doesNotContain("secret-1");
+    }
+
     private Aliases.Page aliasesShownTo(String pattern) {
         Aliases.Lookup lookup = new Aliases.Lookup("", UsedNames.NONE);
         Aliases.Page all = scene.world.await(
