@@ -51,11 +51,15 @@ final class AliasFence {
     private final ProducerFence producers;
     private final DueDrops drops;
     private final IndexCreator creator;
+    private final UnarchivedMoves moves;
 
     /** The holds that a gateway has told of and the metadata has not, each name with the version that will. */
     private final Map<String, Long> heldUntil = new HashMap<>();
 
     /** Those names, and the ones that the metadata holds. */
+    private final Set<String> reserved = new HashSet<>();
+
+    /** All of those, and the {@link UnarchivedMoves}. */
     private final Set<String> held = new HashSet<>();
 
     private long version;
@@ -69,6 +73,7 @@ final class AliasFence {
         this.producers = producers;
         this.drops = new DueDrops(loop, metadata);
         this.creator = new IndexCreator(loop, metadata);
+        this.moves = new UnarchivedMoves(loop, metadata);
     }
 
     /** @param inquired hears of a producer before anyone is told its last entries */
@@ -94,14 +99,22 @@ final class AliasFence {
         version = state.version();
         holdsAll = RecoveredNames.holdWrites(state);
         heldUntil.values().removeIf(until -> until <= version);
-        held.clear();
-        held.addAll(heldUntil.keySet());
-        held.addAll(Holds.names(state));
+        reserved.clear();
+        reserved.addAll(heldUntil.keySet());
+        reserved.addAll(Holds.names(state));
         Aliases latest = history.of(state);
         if (latest.version() != aliases.version()) {
             aliases = latest;
             sorted = List.copyOf(new TreeMap<>(latest.byName()).entrySet());
+            moves.follow(state, latest, this::gatherHeld);
         }
+        gatherHeld();
+    }
+
+    private void gatherHeld() {
+        held.clear();
+        held.addAll(reserved);
+        held.addAll(moves.names());
     }
 
     /**
@@ -136,7 +149,8 @@ final class AliasFence {
     private HoldNames.Held hold(HoldNames hold) {
         if (hold.version() > version) {
             hold.names().forEach(name -> heldUntil.merge(name, hold.version(), Math::max));
-            held.addAll(hold.names());
+            reserved.addAll(hold.names());
+            gatherHeld();
         }
         return new HoldNames.Held(shards.all().stream()
                 .filter(shard -> shard.phase() != OwnedShard.Phase.SEALING)

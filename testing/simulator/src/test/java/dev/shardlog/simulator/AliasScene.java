@@ -47,8 +47,8 @@ final class AliasScene {
     final Clients clients;
     final SimNode app;
 
-    private final SimCluster.Running admin;
-    private final Router fencer;
+    private SimCluster.Running admin;
+    private Router fencer;
     private int writes;
 
     AliasScene(long seed) {
@@ -58,6 +58,14 @@ final class AliasScene {
         clients = new Clients(cluster);
         clients.consumer("keeps-the-log", false);
         app = world.start("app");
+        admin = cluster.attach("admin");
+        fencer = clients.router(admin.node());
+    }
+
+    /** After a recovery, which ends every process that had the old metadata. */
+    void reconnect() {
+        clients.reconnect();
+        admin.node().kill();
         admin = cluster.attach("admin");
         fencer = clients.router(admin.node());
     }

@@ -89,7 +89,12 @@ public final class AliasHistory {
 
     /** Whether the aliases have had a new version since this version of the metadata. */
     public static boolean hasChangedSince(ClusterState state, long metadataVersion) {
-        return state.versionOf(VERSION) > metadataVersion;
+        return changedAt(state) > metadataVersion;
+    }
+
+    /** The version of the metadata that gave the aliases theirs. */
+    public static long changedAt(ClusterState state) {
+        return state.versionOf(VERSION);
     }
 
     /** The version of the aliases since which a name's writes go to its present index, or 0 if they always have. */
