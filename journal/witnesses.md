@@ -44,4 +44,4 @@ All ran on four cores and one disk of a machine whose load was 25 to 43 on 32 co
 
 ## Getting out of the wait
 
-Bring the data back; or declare both brokers lost, if the third has run throughout; or run `recover --accept-loss`. With whole metadata the first such run leaves no gap, and the shard waits again. The second leaves one.
+Bring the data back; or declare both brokers lost, if the third has run throughout; or run `recover --accept-loss`. That took two runs at first ([wrong-533](bugs/wrong-533.md)).

@@ -63,22 +63,27 @@ final class Poll {
             if (enough.test(evidence)) {
                 result.complete(evidence);
             } else if (answers.size() + excuses.size() == holders.size()) {
-                result.completeExceptionally(
-                        Failure.unknown("segment " + segment + " waits for " + obstacle(evidence)));
+                result.completeExceptionally(obstacle(evidence));
             }
         };
         onProgress.run();
         return result;
     }
 
-    private String obstacle(Evidence evidence) {
+    private Failure obstacle(Evidence evidence) {
         List<String> silent = excuses.entrySet().stream()
                 .filter(excuse -> !evidence.lost().contains(excuse.getKey()))
                 .map(Map.Entry::getValue)
                 .toList();
         return silent.isEmpty()
-                ? "a sound copy of " + peers.registry().describe(segment, evidence.tail(), evidence.tail() + 1)
-                        + ", which may have been acknowledged (" + evidence.testimony() + "). " + evidence.remedy()
-                : String.join(" or ", silent);
+                ? waitFor("a sound copy of " + peers.registry().describe(segment, evidence.tail(), evidence.tail() + 1)
+                                + ", which may have been acknowledged (" + evidence.testimony() + "). "
+                                + evidence.remedy())
+                        .as(Loglet.SHORTFALL)
+                : waitFor(String.join(" or ", silent));
+    }
+
+    private Failure waitFor(String what) {
+        return Failure.unknown("segment " + segment + " waits for " + what);
     }
 }

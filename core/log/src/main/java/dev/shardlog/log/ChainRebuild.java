@@ -3,6 +3,7 @@ package dev.shardlog.log;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
@@ -293,6 +294,6 @@ final class ChainRebuild {
     }
 
     private static Failure waitFor(String what) {
-        return Takeover.broken(what);
+        return Takeover.broken(what).as(Loglet.SHORTFALL);
     }
 }

@@ -175,7 +175,8 @@ public final class Takeover {
         boolean hasCheckpoint = length >= last.openingLength();
         if (length < 0 || (last.checkpointed() && !hasCheckpoint)) {
             throw broken("segment " + last.id() + ", which was durable, but backend '" + last.backend() + "' has "
-                    + length + " offsets of it");
+                            + length + " offsets of it")
+                    .as(Loglet.SHORTFALL);
         }
         long end = last.positionAfter(length);
         Optional<Segment> source = hasCheckpoint

@@ -19,6 +19,9 @@ public interface Loglet {
     /** How long {@link #findTail} waits for a server's answer. A caller that suspects a loss calls again meanwhile. */
     Duration SEAL_TIMEOUT = Duration.ofSeconds(16);
 
+    /** Labels a failure to find a log's end although every server has been heard: writes may be gone. */
+    String SHORTFALL = "shortfall";
+
     /** Hears of an appender's progress, on the loop, never from inside {@link Appender#append}. */
     interface Listener {
         /** Everything below {@code tail} is durable, and no {@link #findTail} will ever return less. Tails rise. */

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.backends.KnownEnds;
 import dev.shardlog.log.ShardLog;
+import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.reader.AskApplied;
 import dev.shardlog.runtime.Done;
@@ -145,9 +146,10 @@ final class TailProbe {
     /** What a shard waits for when a takeover has found less than someone has seen. */
     static Failure goneWithout(String missing, long end, Sighting furthest) {
         return new Failure(
-                Failure.Kind.INTERNAL,
-                missing + ": positions " + end + "-" + (furthest.next() - 1) + " are gone without it, and "
-                        + furthest.how());
+                        Failure.Kind.INTERNAL,
+                        missing + ": positions " + end + "-" + (furthest.next() - 1) + " are gone without it, and "
+                                + furthest.how())
+                .as(Loglet.SHORTFALL);
     }
 
     /** One that is judged down may only be cut off from the metadata, so it is asked too, but not waited for. */

@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.cluster.backends.Shortfall;
 import dev.shardlog.cluster.status.Losses;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.ChainReader;
@@ -137,12 +138,21 @@ final class Takeovers {
                     LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());
                     tables.release(owned);
                     owned.waitFor(failure.getMessage());
+                    recordShortfall(owned, failure);
                     pausing++;
                     loop.schedule(failure.kind() == Failure.Kind.INTERNAL ? BROKEN_PAUSE : pause(owned), () -> {
                         pausing--;
                         takeOver(owned);
                     });
                 });
+    }
+
+    private void recordShortfall(OwnedShard owned, Failure failure) {
+        if (failure.label().equals(Loglet.SHORTFALL) && owned.phase() != OwnedShard.Phase.CLOSED) {
+            new Shortfall(owned.epoch, failure.getMessage())
+                    .record(metadata.state(), owned.number)
+                    .ifPresent(command -> loop.detach(metadata.commit(command)));
+        }
     }
 
     /** Any object-log service finds what another has stored, but each broker has to be asked, also one whose join the metadata lacks. */

@@ -8,9 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.archive.Archive;
 import dev.shardlog.client.Router;
 import dev.shardlog.cluster.ArchiveState;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.recovery.Declarations;
-import dev.shardlog.protocol.Ack;import dev.shardlog.protocol.Write;import dev.shardlog.protocol.ProducerId;import dev.shardlog.cluster.Role;import dev.shardlog.testkit.SimNode;import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -53,7 +58,9 @@ class LostSwapTest {
     @KnownBug(id = "wrong-532", failsWith = "or the same one with other content")
     void soIsOneThatWasFirstSentWhileTheMetadataWasDown() {
         List<Write> writes = scene.writes(SHOP, 8);
-        scene.cluster.names(Role.METADATA).forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster
+                .names(Role.METADATA)
+                .forEach(name -> scene.cluster.node(name).kill());
         scene.world.await(append(gateway, 2, writes));
 
         recoverAndResend(writes);
@@ -63,12 +70,16 @@ class LostSwapTest {
         StoppedCluster stopped = new StoppedCluster(scene.cluster, scene.cluster.names());
         scene.cluster.names(Role.METADATA).forEach(stopped::wipe);
         stall.lift();
-        assertThat(stopped.recover(new Declarations(Set.of(), Set.of(), false)).losses()).isEmpty();
+        assertThat(stopped.recover(new Declarations(Set.of(), Set.of(), false)).losses())
+                .isEmpty();
         stopped.start();
         scene.reconnect();
 
-        assertThat(scene.world.await(append(scene.gateway("second"), 2, writes))).hasSameSizeAs(writes);
-        assertThat(scene.readLog().values()).hasSize(9).allMatch(place -> place.index().equals("old"));
+        assertThat(scene.world.await(append(scene.gateway("second"), 2, writes)))
+                .hasSameSizeAs(writes);
+        assertThat(scene.readLog().values())
+                .hasSize(9)
+                .allMatch(place -> place.index().equals("old"));
     }
 
     @Test
@@ -82,7 +93,9 @@ class LostSwapTest {
 
     @Test
     void writesThroughTheAliasGoOnWithoutTheMetadata() {
-        scene.cluster.names(Role.METADATA).forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster
+                .names(Role.METADATA)
+                .forEach(name -> scene.cluster.node(name).kill());
 
         assertThat(scene.world.await(append(gateway, 2, scene.writes(SHOP, 8)))).hasSize(8);
     }

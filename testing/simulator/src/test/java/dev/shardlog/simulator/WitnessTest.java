@@ -3,6 +3,7 @@ package dev.shardlog.simulator;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.OrderCommand;
@@ -30,12 +31,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A disk that holds no copy of a write knows of it before anyone else does, and never knows too much. */
 class WitnessTest {
     private static final String NOTED = "notes that they were durable";
+    private static final Declarations NO_LOSS = new Declarations(Set.of(), Set.of(), false);
 
     /** A shard with one write, whose copies can be taken back to that moment. */
     private static final class Rig {
         final Scene scene;
         final SimCluster cluster;
         final Map<String, SimDisk> replaced = new TreeMap<>();
+        final Map<String, byte[]> lostObjects = new TreeMap<>();
         private final Set<String> objects;
 
         Rig(String backend, int members) {
@@ -64,6 +67,8 @@ class WitnessTest {
             assertThat(scene.call(0).await().position()).isEqualTo(1);
             kill(cluster.names());
             scene.runMillis(1000);
+            lostObjects.putAll(cluster.bucket().objects());
+            lostObjects.keySet().removeAll(objects);
             cluster.bucket().objects().keySet().retainAll(objects);
         }
 
@@ -233,19 +238,61 @@ class WitnessTest {
         rig.stop().start();
         rig.assertWaitsFor(NOTED);
 
-        // The first finds the metadata whole, and so leaves no gap.
-        recoverAcceptingLoss(rig);
-        rig.assertWaitsFor("recover --accept-loss");
-        recoverAcceptingLoss(rig);
+        recoverAcceptingLoss(rig, "positions 1-1 are gone");
         assertThat(rig.scene.call(0).await().position()).isEqualTo(1 + Gap.AFTER_RECOVERY);
 
         rig.stop().start();
         assertThat(rig.scene.call(0).await().position()).isEqualTo(2 + Gap.AFTER_RECOVERY);
     }
 
-    private static void recoverAcceptingLoss(Rig rig) {
+    @Test
+    void oneRunAlsoEndsAWaitForTwoEmptiedBrokers() {
+        Rig rig = new Rig(BROKERS, 3);
+        rig.writeAndLoseEveryCopy();
+        rig.replaced.replaceAll((name, old) -> new SimDisk(rig.scene.world.random()));
+        rig.stop().start();
+        rig.assertWaitsFor("came back with an empty disk");
+
+        recoverAcceptingLoss(rig, "came back with an empty disk");
+        rig.scene.until("the shard is open", () -> rig.scene.shard(0).isOpen());
+        assertThat(rig.scene.open(0).start()).isGreaterThanOrEqualTo(Gap.AFTER_RECOVERY);
+    }
+
+    @Test
+    void aWaitThatHasEndedIsNoLoss() {
+        Rig rig = new Rig(OBJECTS, 3);
+        waitAndBringTheObjectsBack(rig).start();
+        assertThat(rig.scene.call(0).await().position()).isEqualTo(2);
+
+        assertThat(rig.stop().recover(NO_LOSS).losses()).isEmpty();
+    }
+
+    /** The cluster cannot be started to find out that they are back. */
+    @Test
+    void writesThatReturnOnceTheMetadataIsLostCostNoGap() {
+        Rig rig = new Rig(OBJECTS, 3);
+        StoppedCluster stopped = waitAndBringTheObjectsBack(rig);
+        rig.cluster.names(Role.METADATA).forEach(stopped::wipe);
+
+        assertThat(stopped.recover(NO_LOSS).losses()).anyMatch(line -> line.contains("positions 1-1"));
+        stopped.start();
+        rig.scene.clients.reconnect();
+        assertThat(rig.scene.call(0).await().position()).isEqualTo(2);
+    }
+
+    private static StoppedCluster waitAndBringTheObjectsBack(Rig rig) {
+        rig.writeAndLoseEveryCopy();
+        rig.stop().start();
+        rig.assertWaitsFor(NOTED);
+        rig.cluster.bucket().objects().putAll(rig.lostObjects);
+        return rig.stop();
+    }
+
+    private static void recoverAcceptingLoss(Rig rig, String loss) {
         StoppedCluster stopped = rig.stop();
-        stopped.recover(new Declarations(Set.of(), Set.of(), true));
+        assertThatThrownBy(() -> stopped.recover(NO_LOSS)).hasMessageContainingAll("Shard 0", loss, "--accept-loss");
+        assertThat(stopped.recover(new Declarations(Set.of(), Set.of(), true)).losses())
+                .anyMatch(line -> line.contains(loss));
         stopped.start();
         rig.scene.clients.reconnect();
     }

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Recoveries;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.backends.Shortfall;
 import dev.shardlog.documents.mapping.RecoveredNames.LostDrops;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Registry.Liveness;
@@ -53,10 +54,21 @@ record Assessment(
                         .filter(name -> reportOf(name).disk() == null && !declared.givesUp(name) && !wasLost(name))
                         .toList(),
                 "%s may have acknowledged writes that no other broker has. Start them, or name them with --lost");
-        if (!losses().isEmpty() && !declared.acceptsLoss()) {
-            throw Failure.conflict("acknowledged writes may be missing.\n" + String.join("\n", losses())
-                    + "\nBring those disks back if you can. To go on without them, repeat this with --accept-loss");
+        if (!ownLosses().isEmpty() && !declared.acceptsLoss()) {
+            throw unaccepted("Bring those disks back if you can. To go on without them");
         }
+        // Without whole metadata the cluster cannot start, so only a rebuild can show that the writes are back.
+        if (last
+                && !declared.acceptsLoss()
+                && state.shards().stream()
+                        .anyMatch(shard -> fallsShort(shard) && !shard.chain().isRebuilding())) {
+            throw unaccepted("Bring that back if you can, and start the cluster. To go on without it");
+        }
+    }
+
+    private Failure unaccepted(String advice) {
+        return Failure.conflict("acknowledged writes may be missing.\n" + String.join("\n", losses()) + "\n" + advice
+                + ", repeat this with --accept-loss");
     }
 
     /** The bundled stores are the bucket, so they run. */
@@ -127,17 +139,37 @@ record Assessment(
         return Recoveries.of(state).jumps().stream().noneMatch(jump -> jump.to() == state.version());
     }
 
-    /** Those that the cluster could not rebuild after an earlier recovery, if the operator now accepts their loss. */
+    /** Those that wait for missing writes, or that the cluster could not rebuild after an earlier recovery, if the operator now accepts their loss. */
     private List<Integer> givenUpShards() {
         return state.shards().stream()
-                .filter(shard ->
-                        declared.acceptsLoss() && hasRun() && shard.chain().isRebuilding())
+                .filter(shard -> declared.acceptsLoss()
+                        && (fallsShort(shard) || (hasRun() && shard.chain().isRebuilding())))
                 .map(Shard::number)
                 .toList();
     }
 
+    private boolean fallsShort(Shard shard) {
+        return Shortfall.of(state, shard.number()).isPresent();
+    }
+
     /** What was acknowledged and may be missing, as lines for the operator. Empty if nothing is. */
     List<String> losses() {
+        List<String> lines = new ArrayList<>();
+        for (int shard : state.shardNumbers()) {
+            // A rebuild's words ask for the very option that has been given.
+            boolean isAnswered =
+                    declared.acceptsLoss() && state.shard(shard).chain().isRebuilding();
+            Shortfall.of(state, shard)
+                    .filter(found -> !isAnswered)
+                    .ifPresent(found -> lines.add("Shard " + shard
+                            + " may lack acknowledged writes. It has been waiting for: " + found.waitsFor() + "."));
+        }
+        lines.addAll(ownLosses());
+        return lines;
+    }
+
+    /** Those that this recovery would make final. */
+    private List<String> ownLosses() {
         List<String> lines = new ArrayList<>();
         if (left) {
             lines.add("The cluster has left this bucket by 'move-bucket', so all that came after the move is missing."
@@ -159,7 +191,7 @@ record Assessment(
             lines.add("Writes that the nodes which are cut off have acknowledged, or will, may be missing.");
         }
         if (!givenUpShards().isEmpty()) {
-            lines.add("Shards " + givenUpShards() + " go on without whatever their rebuild has been waiting for.");
+            lines.add("Shards " + givenUpShards() + " go on without whatever they have been waiting for.");
         }
         if (!archived) {
             lines.add("The bucket lacks the end of the metadata's archive, so any write, index, field, alias or token"
