@@ -6,7 +6,7 @@
 
 **Cause.** `DryRun` had only part of the replicas' checks, and a resumed load judged the earlier rows by it. Its other check, that each id exists, was met by yesterday's document.
 
-**Fix.** `DryRun` runs the replicas' own `Edit` and limits of analysis (`Rehearsal`). For causes that no client can foresee, such as a full shard, a resumed load also reads the index's rejections, and starts over if one names a row that seems sound.
+**Fix.** `DryRun` runs the replicas' own `Edit` and limits of analysis (`TrialWrite`). For causes that no client can foresee, such as a full shard, a resumed load also reads the index's rejections, and starts over if one names a row that seems sound.
 The dry run of an export goes by the index's mapping if there is one.
 
 **Tests.** `LoadByMappingTest.theLimitsOfAnalysisHoldInADryRunAndForAnExportOfAnotherMapping`, and `ResumedLoadTest.rowsWithARejectionOnRecordAreLoadedAgainThoughTheirIdsExist`.

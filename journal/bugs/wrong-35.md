@@ -31,3 +31,5 @@ Such a request met no shard that knew of the first use, and was logged as a new 
 
 **Open: no fix is possible for the rest.** Every shard of the first use is away. The other shards then see just what they would if the sequence were free, and there they must take the request.
 A third place that remembered sequences could be away as well. `otherContentIsAConflictWhileEveryShardOfTheFirstUseIsAway` is expected to fail.
+
+Two requests that are sent at the same time under one sequence can both be logged too, as a tester saw. The manual requires one request at a time.

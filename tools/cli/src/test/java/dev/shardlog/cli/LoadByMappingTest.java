@@ -171,6 +171,16 @@ class LoadByMappingTest {
         assertRejectsOnly(2, "whole", export);
     }
 
+    @Test
+    void theDryRunOfAnExportMakesTheFieldsThatItsIndexLacks() throws IOException {
+        Path export = dir.resolve("sizes.jsonl");
+        terminal().succeeds("load sizes " + file("xl.jsonl", "{'id':'a','size':'XL'}\n"));
+        terminal().succeeds("export sizes " + export);
+        call("PUT", "/counted", "{'mappings':{'dynamic_templates':[{'n':{'match':'size','mapping':{'type':'long'}}}]}}");
+
+        assertRejectsOnly(2, "counted", export);
+    }
+
     private static void assertRejectsOnly(int line, String index, Path file) {
         for (String option : List.of(" --dry-run", "")) {
             assertThat(terminal().fails("load " + index + " " + file + option))

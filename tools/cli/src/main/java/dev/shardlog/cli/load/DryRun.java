@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.documents.mapping.Mapping;
-import dev.shardlog.documents.writes.Rehearsal;
+import dev.shardlog.documents.writes.TrialWrite;
 import dev.shardlog.index.store.AnalysisLimits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
@@ -19,7 +19,15 @@ import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 
 /** Stands in for the cluster: it judges each document by the indexers' own rules, and prints those that pass. */
-record DryRun(Mapping mapping, PrintWriter out) implements Function<List<Write>, CompletableFuture<Rejections>> {
+final class DryRun implements Function<List<Write>, CompletableFuture<Rejections>> {
+    private final PrintWriter out;
+    private Mapping mapping;
+
+    DryRun(Mapping mapping, PrintWriter out) {
+        this.mapping = mapping;
+        this.out = out;
+    }
+
     @Override
     public CompletableFuture<Rejections> apply(List<Write> writes) {
         List<Rejections.Rejection> rejected = new ArrayList<>();
@@ -29,7 +37,7 @@ record DryRun(Mapping mapping, PrintWriter out) implements Function<List<Write>,
                 continue;
             }
             try {
-                Rehearsal.check(mapping, write, AnalysisLimits::check);
+                mapping = TrialWrite.check(mapping, write, AnalysisLimits::check);
             } catch (Failure | JacksonException refused) {
                 rejected.add(new Rejections.Rejection(
                         row,
