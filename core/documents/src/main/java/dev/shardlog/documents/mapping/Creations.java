@@ -3,6 +3,7 @@ package dev.shardlog.documents.mapping;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,11 @@ public final class Creations {
                     && growth.canCreate()
                     && !growth.isLarge()
                     && scope.equals(Names.presentScope(state, name))) {
-                var _ = growth.create(scope);
+                try {
+                    var _ = growth.create(scope);
+                } catch (Failure refused) {
+                    // Its template no longer fits. Its writes are turned away, and a request to create it is told why.
+                }
             }
         }
         return growth.isEmpty() ? null : growth.command();

@@ -133,8 +133,9 @@ public final class Growth {
 
     /** With what its template declares. Fails if the scope {@linkplain Names#whyNeverCreated can never have} an index. */
     public Index create(String scope) {
+        Declaration declared = IndexTemplates.declare(state, Names.nameOf(scope), Json.object());
         Index index = createEmpty(scope);
-        index.declare(IndexTemplates.declare(state, Names.nameOf(scope), Json.object()));
+        index.declare(declared);
         return index;
     }
 

@@ -97,14 +97,29 @@ public enum IndexTemplates {
                     .max(Comparator.comparingInt(each -> each.getValue().priority()));
             if (best.isPresent()) {
                 ObjectNode merged = kind.requestIn(kind.body(state, best.get().getKey()));
+                IndexDefinition blank = blankFor(merged);
                 ObjectNode settings = IndexSettings.changed(Json.object(), merged.withObjectProperty("settings"));
                 merge(merged, request);
-                return Declaration.ofNewIndex(merged.set(
-                        "settings",
-                        request.has("settings") ? IndexSettings.changed(settings, request.get("settings")) : settings));
+                return Declaration.ofNewIndex(
+                        merged.set(
+                                "settings",
+                                request.has("settings")
+                                        ? IndexSettings.changed(settings, request.get("settings"))
+                                        : settings),
+                        blank);
             }
         }
         return Declaration.ofNewIndex(request);
+    }
+
+    /** A template that only an earlier release would store makes indexes that read values as that release did. */
+    private static IndexDefinition blankFor(ObjectNode template) {
+        try {
+            var _ = Declaration.ofNewIndex(template);
+            return IndexDefinition.NONE;
+        } catch (Failure refused) {
+            return IndexDefinition.NONE.withEarlierValues();
+        }
     }
 
     /** A field replaces that of the template, unless both are objects, and so does a dynamic template. */
