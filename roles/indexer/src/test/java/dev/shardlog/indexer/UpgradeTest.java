@@ -14,6 +14,7 @@ import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.reads.RejectionFinder;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
@@ -154,15 +155,49 @@ class UpgradeTest {
 
     @Test
     void aDocumentWhoseUpdateMayBeUndoneIsNotServedUntilTheOperatorAccepts() {
+        assertHeldUntilAccepted(heldAfterAConflict().startAll());
+    }
+
+    @Test
+    void aGetBeforeTheOldLogIsAppliedEndsNoHold() {
+        Rig rig = heldAfterAConflict();
+        rig.unreadablePosition = 2;
+        rig.restart("indexer-1", new MemoryFolders());
+        rig.world.runFor(Duration.ofSeconds(1));
+        rig.world.await(rig.world
+                .start("early")
+                .network()
+                .call(
+                        rig.nodes.get("indexer-1").address(),
+                        new IndexerMessages.GetDocument(0, 0, "shop", "sound", IndexerMessages.GetDocument.ANY_SIZE),
+                        Duration.ofSeconds(2)));
+        rig.unreadablePosition = -1;
+        rig.awaitReady();
+
+        assertHeldUntilAccepted(rig);
+    }
+
+    @Test
+    void aHoldEndsWithItsIndex() {
+        Rig rig = heldAfterAConflict().startAll();
+        assertThatThrownBy(() -> rig.search("shop", "{}")).hasMessageContaining("doubts=accepted");
+
+        rig.await(rig.indexes.delete("shop", false));
+        rig.appendAll(List.of(Write.upsert("shop", "id-0", "{}")));
+        rig.world.runFor(Duration.ofSeconds(3));
+
+        assertThat(rig.search("shop", "{}").at("/hits/hits")).hasSize(1);
+        assertThat(rig.conditions.get("indexer-1").problems()).isEmpty();
+    }
+
+    private static Rig heldAfterAConflict() {
         Rig rig = new Rig(1, 1, 1);
         rig.commit(SettingsCommand.Configure.holdingDoubts(true));
         Write sale = new Write(Op.UPSERT, "shop", "id-0", "{}".getBytes(UTF_8), ifSeqNo(0));
         rig.log.getFirst().add(record(0, "{}"));
         rig.log.getFirst().add(new LogRecord(1, 0, Write.upsert("shop", "id-0", "{}"), LogRecord.FIRST_RULES));
         rig.log.getFirst().add(new LogRecord(2, 0, sale, LogRecord.FIRST_RULES));
-        rig.startAll();
-
-        assertHeldUntilAccepted(rig);
+        return rig;
     }
 
     private static void assertHeldUntilAccepted(Rig rig) {

@@ -9,32 +9,38 @@ import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 
 /**
  * Keeps a replica from serving what an upgrade has guessed, while {@link UpgradeDoubts} are held. It lives on the loop.
  *
- * <p>Each shard's doubts are read once. So ask only when the replica has applied what was logged before the upgrade.
+ * <p>Until the replica has caught up, more doubts can come, so each request reads them. Afterwards they can only go.
  */
 public final class DoubtHold {
     private static final String REMEDY =
             "whose state the upgrade from 0.2.0 had to guess; check GET /_log/doubts, and run 'shardlog set doubts=accepted'";
 
+    private static final Duration KEPT_FOR = Duration.ofSeconds(1);
+
     private final IndexerContext around;
     private final Replica replica;
     private final Applier applier;
     private final Map<Integer, CompletableFuture<List<Rejection>>> byShard = new HashMap<>();
+    private long clearedNs;
     private boolean hasFoundAny;
 
     DoubtHold(IndexerContext around, Replica replica, Applier applier) {
         this.around = around;
         this.replica = replica;
         this.applier = applier;
+        this.clearedNs = around.loop().nowNs();
     }
 
     /** Gives a get's answer, or fails transiently if its document is held. */
@@ -61,7 +67,6 @@ public final class DoubtHold {
             return Done.now();
         }
         return Futures.all(shards.stream().map(this::doubtsOf).toList()).thenApply(found -> {
-            hasFoundAny |= found.stream().anyMatch(doubts -> !doubts.isEmpty());
             found.stream().flatMap(List::stream).filter(isAsked).findAny().ifPresent(doubt -> {
                 throw Failure.retryable("[" + doubt.index() + "] has documents " + REMEDY);
             });
@@ -71,32 +76,43 @@ public final class DoubtHold {
 
     private CompletableFuture<List<Rejection>> doubtsOf(int shard) {
         List<Integer> shards = replica.partition().shards();
-        return byShard.compute(
-                shard,
-                (same, known) -> known != null && !known.isCompletedExceptionally()
-                        ? known
-                        : replica.onceApplied(
-                                new long[shards.size()],
-                                () -> applier.doubts(shards.indexOf(shard)).list(index -> true)));
+        CompletableFuture<List<Rejection>> known = byShard.get(shard);
+        if (known == null || known.isCompletedExceptionally()) {
+            known = replica.onceApplied(
+                    new long[shards.size()],
+                    () -> applier.doubts(shards.indexOf(shard)).list(index -> true));
+            if (replica.hasCaughtUp()) {
+                byShard.put(shard, known);
+            }
+        }
+        return known;
     }
 
     private boolean isOn() {
-        boolean on = UpgradeDoubts.areHeld(around.metadata().state());
-        if (!on) {
-            byShard.clear();
-            hasFoundAny = false;
-        }
-        return on;
+        return UpgradeDoubts.areHeld(around.metadata().state());
     }
 
-    /** What health should say. It may come one call late. */
+    /** Reads again the shards that had any. */
+    private void refresh() {
+        clearedNs = around.loop().nowNs();
+        byShard.values()
+                .removeIf(known -> known.state() == Future.State.SUCCESS
+                        && !known.resultNow().isEmpty());
+        around.loop()
+                .detach(Futures.all(replica.partition().shards().stream()
+                                .map(this::doubtsOf)
+                                .toList())
+                        .thenAccept(found -> hasFoundAny = found.stream().anyMatch(doubts -> !doubts.isEmpty())));
+    }
+
+    /** What health should say. Call it often. */
     public Optional<String> problem() {
         if (isOn()
                 && replica.hasCaughtUp()
-                && byShard.size() < replica.partition().shards().size()) {
-            around.loop().detach(pass(replica.partition().shards(), doubt -> false));
+                && (byShard.isEmpty() || around.loop().hasElapsed(clearedNs, KEPT_FOR))) {
+            refresh();
         }
-        return hasFoundAny
+        return hasFoundAny && isOn()
                 ? Optional.of("partition " + replica.partition().id() + " has documents " + REMEDY)
                 : Optional.empty();
     }
