@@ -2,8 +2,10 @@ package dev.shardlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.protocol.Write;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +90,30 @@ class RestoreAfterWrongDateTest {
         scene.ask("PUT /shop/_doc/new", "{}");
 
         scene.restoreAndCheck("shop", latest, "copy", ledger);
+    }
+
+    @Test
+    void theDateThatARefusalNamesGivesTheIndexThatWasMadeAnew() {
+        restartWithDateAheadBy(Duration.ofHours(2));
+        scene.feedFor("shop", 2);
+        scene.world.runFor(Duration.ofSeconds(12));
+        scene.ask("PUT /shop/_doc/last", "{}");
+        restartWithDateAheadBy(Duration.ZERO);
+        int shards = scene.cluster.state().shards().size();
+        String lagging = Stream.of("a", "b", "c", "d", "e")
+                .filter(id -> Write.delete("shop", id).shard(shards)
+                        != Write.delete("shop", "last").shard(shards))
+                .findFirst()
+                .orElseThrow();
+        scene.ask("DELETE /shop", "");
+        scene.ask("PUT /shop/_doc/" + lagging, "{}");
+
+        String latest = dateNamedBy(scene.tryTo("PUT /_log/jobs/copy", JobScene.restoring("shop", scene.now())));
+        scene.ask("PUT /_log/jobs/copy", JobScene.restoring("shop", latest));
+        scene.awaitDone("copy");
+
+        assertThat(scene.ask("POST /copy/_search", "{}").findValuesAsString("_id"))
+                .containsExactly(lagging);
     }
 
     private static String dateNamedBy(Http.Answer refusal) {

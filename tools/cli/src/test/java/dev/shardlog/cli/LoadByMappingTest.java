@@ -176,7 +176,10 @@ class LoadByMappingTest {
         Path export = dir.resolve("sizes.jsonl");
         terminal().succeeds("load sizes " + file("xl.jsonl", "{'id':'a','size':'XL'}\n"));
         terminal().succeeds("export sizes " + export);
-        call("PUT", "/counted", "{'mappings':{'dynamic_templates':[{'n':{'match':'size','mapping':{'type':'long'}}}]}}");
+        call(
+                "PUT",
+                "/counted",
+                "{'mappings':{'dynamic_templates':[{'n':{'match':'size','mapping':{'type':'long'}}}]}}");
 
         assertRejectsOnly(2, "counted", export);
     }

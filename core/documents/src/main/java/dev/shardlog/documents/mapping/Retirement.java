@@ -69,6 +69,15 @@ public record Retirement(String scope, long elapsedMillis, long micros) {
                 .orElse(Names.isIndex(state, name) ? present : null);
     }
 
+    /** The date of a name's last deletion, or 0. */
+    public static long latestOf(ClusterState state, String name) {
+        return all(state)
+                .filter(each -> Names.nameOf(each.scope).equals(name))
+                .mapToLong(Retirement::micros)
+                .max()
+                .orElse(0);
+    }
+
     /** The keys of those whose mappings a restore may still need: the latest, as far as they take no room from other indexes. */
     public static Set<String> restorable(ClusterState state) {
         Duration retention = Duration.ofMillis(state.settings().retentionMillis());

@@ -1,11 +1,11 @@
 package dev.shardlog.documents.writes;
 
 import dev.shardlog.documents.mapping.Field;
-import java.util.HashMap;
-import java.util.Map;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 
 /** Judges an upsert as a replica would, with no store. */

@@ -69,7 +69,7 @@ final class JobPlanner {
             // The target's mapping has to have the fields that these writes add.
             return around.settledTails()
                     .thenCompose(tails -> around.documents().awaitApplied().thenApply(applied -> tails))
-                    .thenCompose(tails -> findStops(tails, atMicros, nowMicros)
+                    .thenCompose(tails -> findStops(index, tails, atMicros, nowMicros)
                             .thenCompose(stops -> store(indexes, target, change -> {
                                 ClusterState before = change.before();
                                 String source = create(change, index, atMicros, target);
@@ -81,10 +81,12 @@ final class JobPlanner {
     }
 
     /** @param nowMicros the time before the tails were asked for */
-    private CompletableFuture<long[]> findStops(long[] tails, long atMicros, long nowMicros) {
+    private CompletableFuture<long[]> findStops(String index, long[] tails, long atMicros, long nowMicros) {
         FutureWrites future = new FutureWrites(around, tails);
         long aheadMicros = around.metadata().nowMicros() + TOLERATED_SKEW_MICROS;
-        return future.latestBefore(tails).thenCompose(latest -> {
+        return future.latestBefore(tails).thenCompose(written -> {
+            // A deletion is dated by the shard that is furthest ahead, so it can be later than every write.
+            long latest = Math.max(written, Retirement.latestOf(around.state(), index));
             boolean isAhead = latest > aheadMicros;
             if (atMicros > (isAhead ? latest : nowMicros)) {
                 throw Failure.invalid("that time is in the future; the cluster's is " + spell(nowMicros));
