@@ -7,6 +7,7 @@ A model that wrote none of the changes compared the tests that 0.6.0's fixes cha
 | `BrokerRetentionTest.crashesInTheMiddleOfMovesLoseNothing` | A minute more for a moved segment to leave the disks | The 8 s are back |
 | `IndexerMemoryTest.anIndexersLimitsAddUpToLessThanItsHeap` | It assumes that each use gives way in time | The old sum is back, as a known bug of [crash-4](bugs/crash-4.md) |
 | `ShortStallTest.aCopyThatMeetsAShortStallUndoesNothing` | Nothing showed that the later order landed during the stall | Checked again. Its answer may wait a second, which is a cost of [loss-1](bugs/loss-1.md)'s fix |
+| `ActionsTest.updatesThatReturnTheirSourceTakeTurnsForMemory` | One request fitted in place of two, which a plain lock passes too | Two again, in more memory, as their budget was halved |
 | `ReplacedRunsTest` | Runs that reach neither the metadata nor a broker no longer have to serve reads | Kept, as a cost of [wrong-222](bugs/wrong-222.md)'s fix |
 | `TermMakerTest` | Applying a logged document may take 1.5 times the limit of steps, not 1.1 | Kept. New writes stop at the limit |
 

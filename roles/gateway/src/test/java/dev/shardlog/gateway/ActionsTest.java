@@ -196,6 +196,7 @@ class ActionsTest {
     void bulksOfManySmallActionsTakeTurnsAtTheMemory() {
         assertTakeTurns(
                 1,
+                1 << 20,
                 "{\"index\":{\"_id\":\"a\"}}\n{}\n".repeat(2000),
                 late -> assertThat(late.json().path("items").valueStream())
                         .hasSize(2000)
@@ -246,13 +247,15 @@ class ActionsTest {
     @Test
     void updatesThatReturnTheirSourceTakeTurnsForMemory() {
         assertTakeTurns(
-                1,
+                2,
+                12 << 20,
                 "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{},\"_source\":true}\n",
                 late -> late.isRefusal(429, "fill the memory"));
     }
 
-    private static void assertTakeTurns(int fitting, String bulk, Consumer<Served.Answer> assertRefused) {
-        try (Served small = new Served(2, Gateway.LIMITS, new SearchMemory(1 << 20))) {
+    private static void assertTakeTurns(
+            int fitting, long searchBytes, String bulk, Consumer<Served.Answer> assertRefused) {
+        try (Served small = new Served(2, Gateway.LIMITS, new SearchMemory(searchBytes))) {
             small.change(cluster -> cluster.tellsOutcomes = true);
             small.change(cluster -> cluster.holdAppends = true);
             List<CompletableFuture<Served.Answer>> open = Stream.generate(() -> small.start(
