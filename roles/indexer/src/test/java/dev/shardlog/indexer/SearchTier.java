@@ -181,7 +181,7 @@ final class SearchTier {
                 new Class<?>[] {Metadata.class},
                 (proxy, method, arguments) -> switch (method.getName()) {
                     case "state" -> state;
-                    case "reachable" -> true;
+                    case "reachable", "knowsTime" -> true;
                     case "nowMicros" -> 0L;
                     default -> completedFuture(state);
                 });
