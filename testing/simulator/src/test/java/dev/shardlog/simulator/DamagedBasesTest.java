@@ -179,6 +179,22 @@ class DamagedBasesTest {
     }
 
     @Test
+    void aSweepKeepsADamagedBaseWhoseTwinIsNotServedForAWhile() {
+        Base oldest = oldestAfterCleanup();
+        Map<String, Long> ledger = scene.feedFor("shop", 1);
+        String at = scene.now();
+        bucket.damage(oldest.manifest(), 20);
+        SimBucket.Rule errors = bucket.refuse(
+                call -> call.verb() == SimBucket.Verb.GET && call.key().equals(Twin.keyOf(oldest.manifest())));
+
+        scene.cluster.names(Role.INDEXER).forEach(scene.cluster::reboot);
+        scene.world.runFor(Duration.ofSeconds(40));
+        errors.lift();
+
+        scene.restoreAndCheck("shop", at, "copy", ledger);
+    }
+
+    @Test
     void damageToTheOldestBaseCostsNoInstantOfTheRetention() {
         Base oldest = oldestAfterCleanup();
         Map<String, Long> ledger = scene.feedFor("shop", 1);

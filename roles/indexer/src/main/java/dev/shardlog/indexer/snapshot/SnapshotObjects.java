@@ -59,6 +59,18 @@ public final class SnapshotObjects {
     }
 
     public CompletableFuture<SnapshotManifest> manifestAt(String key) {
+        return readManifest(key).exceptionallyCompose(error -> {
+            Failure failure = Failure.of(error);
+            if (!prefersTwins || !Snapshot.isLost(failure)) {
+                throw failure;
+            }
+            return Twin.isLost(bucket, key).thenApply(lost -> {
+                throw lost ? failure : Snapshot.unreadable("the store has not served the twin of " + key);
+            });
+        });
+    }
+
+    private CompletableFuture<SnapshotManifest> readManifest(String key) {
         return get(key).thenApply(SnapshotManifest::decode).thenApply(manifest -> {
             // A sweep that went by another's manifest would delete this one's packs.
             if ((manifest.key() != null && !manifest.key().equals(key))
@@ -70,11 +82,12 @@ public final class SnapshotObjects {
         });
     }
 
-    /** Their manifests and packs with their twins, read one base at a time. A base whose manifest is lost has none. */
+    /** Their manifests and packs with their twins, read one base at a time. A base whose manifest is lost has no packs. */
     public static CompletableFuture<Set<String>> keysOf(IndexerContext around, List<Base> bases) {
         Set<String> keys = new HashSet<>();
         CompletableFuture<?> read = Done.now();
         for (Base base : bases) {
+            Twin.bothKeys(base.manifest()).forEach(keys::add);
             read = read.thenCompose(before -> new SnapshotObjects(around, base)
                     .manifestAt(base.manifest())
                     .thenAccept(manifest -> Stream.concat(Stream.of(base.manifest()), manifest.packKeys().stream())

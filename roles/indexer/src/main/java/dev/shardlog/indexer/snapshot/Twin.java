@@ -41,6 +41,13 @@ public final class Twin {
         return ifServed(bucket.get(keyOf(original))).thenApply(found -> found.flatMap(twin -> decode(original, twin)));
     }
 
+    /** Whether the twin is known to be absent or damaged. An error shows neither. */
+    static CompletableFuture<Boolean> isLost(Bucket bucket, String original) {
+        return bucket.get(keyOf(original))
+                .handle((found, error) -> error == null
+                        && found.flatMap(twin -> decode(original, twin)).isEmpty());
+    }
+
     static CompletableFuture<Optional<byte[]>> ifServed(CompletableFuture<Optional<byte[]>> get) {
         return get.exceptionally(error -> {
             var _ = Failure.of(error);
