@@ -183,12 +183,17 @@ class DamagedBasesTest {
         Base oldest = oldestAfterCleanup();
         Map<String, Long> ledger = scene.feedFor("shop", 1);
         String at = scene.now();
+        Partition partition = scene.cluster.state().layout().partitionOf(0);
+        scene.feedFor("shop", 3);
+        scene.world.runUntil(
+                Duration.ofMinutes(2),
+                "the next snapshot, which a sweep follows",
+                () -> !Snapshot.of(scene.cluster.state(), partition).manifest().equals(oldest.manifest()));
         bucket.damage(oldest.manifest(), 20);
         SimBucket.Rule errors = bucket.refuse(
                 call -> call.verb() == SimBucket.Verb.GET && call.key().equals(Twin.keyOf(oldest.manifest())));
 
-        scene.cluster.names(Role.INDEXER).forEach(scene.cluster::reboot);
-        scene.world.runFor(Duration.ofSeconds(40));
+        scene.world.runFor(Duration.ofSeconds(15));
         errors.lift();
 
         scene.restoreAndCheck("shop", at, "copy", ledger);
