@@ -23,6 +23,11 @@ public enum Role {
                         + Arrays.stream(values()).map(Role::label).toList()));
     }
 
+    /** Whether it keeps users' data on its disk. The others, but for metadata members, may start on a new disk each time. */
+    public boolean storesData() {
+        return this == BROKER || this == INDEXER || this == OBJECT_STORE;
+    }
+
     /** The name in commands, files and the API. */
     @JsonValue
     public String label() {

@@ -100,7 +100,7 @@ final class Witnesses {
             return expected.isEmpty() || expected.stream().anyMatch(heard::contains) ? null : "any other node";
         }
         if (need == Need.ANY_NODE) {
-            boolean someStoreData = nodes.stream().anyMatch(Witnesses::storesData);
+            boolean someStoreData = nodes.stream().anyMatch(node -> node.role().storesData());
             return nodes.stream().anyMatch(node -> heard.contains(node.name()) && (!someStoreData || remembers(node)))
                     ? null
                     : "any other node";
@@ -123,11 +123,8 @@ final class Witnesses {
 
     /** The other roles may start on a new disk each time. Then they have not forgotten by a fault, and prove nothing. */
     private boolean remembers(Member node) {
-        return storesData(node) || seen.getOrDefault(node.name(), Seen.NOTHING).version() > 0;
-    }
-
-    private static boolean storesData(Member node) {
-        return node.role() == Role.BROKER || node.role() == Role.INDEXER || node.role() == Role.OBJECT_STORE;
+        return node.role().storesData()
+                || seen.getOrDefault(node.name(), Seen.NOTHING).version() > 0;
     }
 
     private static String some(List<String> names) {

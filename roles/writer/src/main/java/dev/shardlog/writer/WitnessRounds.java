@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Most metadata members have synced, and so has this node. Every takeover hears one of those members.
- *   <li>Two other nodes have, and not only members. The rest are told only while the first rule is late.
+ *   <li>Two other nodes have, and not only members. Two of them have lasting disks, unless no further store or indexer answers.
+ *       The rest are told only while the first rule is late.
  *   <li>Some node has, and all others are silent. So writes need no node besides their writer and their backend.
  * </ol>
  */
@@ -93,6 +94,10 @@ final class WitnessRounds {
 
     private boolean isUsual(Member node) {
         return node.role() == Role.METADATA || node.name().equals(self);
+    }
+
+    private static boolean hasLastingDisk(Member node) {
+        return node.role() == Role.METADATA || node.role().storesData();
     }
 
     private boolean isSilent(Member node) {
@@ -169,6 +174,7 @@ final class WitnessRounds {
                     .filter(node -> isSilent(node) ? isDueAgain(node) : !told.contains(node.name()))
                     .sorted(Comparator.comparingLong((Member node) -> silent.getOrDefault(node.name(), Long.MIN_VALUE))
                             .thenComparing(node -> !node.up())
+                            .thenComparing(node -> !hasLastingDisk(node))
                             .thenComparing(Member::role))
                     .limit(Math.max(RECRUITS_AT_ONCE, told.size() / 2))
                     .toList()
@@ -193,7 +199,16 @@ final class WitnessRounds {
 
         private boolean hasStandIns() {
             List<Member> others = othersSynced();
-            return others.size() >= 2 && Witness.membersAmong(others) < others.size();
+            return others.size() >= 2
+                    && Witness.membersAmong(others) < others.size()
+                    && (others.stream().filter(WitnessRounds::hasLastingDisk).count() >= 2
+                            || nodes.stream()
+                                    .filter(node -> node.role().storesData())
+                                    .allMatch(this::hasSyncedOrIsSilent));
+        }
+
+        private boolean hasSyncedOrIsSilent(Member node) {
+            return synced.contains(node.name()) || isSilent(node);
         }
 
         private List<Member> othersSynced() {
@@ -203,7 +218,7 @@ final class WitnessRounds {
         }
 
         private boolean isEveryOtherSilent() {
-            return !synced.isEmpty() && nodes.stream().allMatch(node -> synced.contains(node.name()) || isSilent(node));
+            return !synced.isEmpty() && nodes.stream().allMatch(this::hasSyncedOrIsSilent);
         }
 
         private void finish() {
