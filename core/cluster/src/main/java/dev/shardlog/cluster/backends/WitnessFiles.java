@@ -17,10 +17,13 @@ import java.util.List;
  * 0     4        8
  * | crc | length | ends |
  * </pre>
+ *
+ * <p>The checksum is masked, so that these files and the others in their folder cannot pass for each other.
  */
 public final class WitnessFiles {
     static final List<String> NAMES = List.of("witnessed-1", "witnessed-2");
     private static final int HEADER_BYTES = 8;
+    private static final int CRC_MASK = 0x5749544e;
     private static final int MAX_BYTES = 16 << 20;
 
     private final Disk disk;
@@ -70,10 +73,15 @@ public final class WitnessFiles {
             byte[] bytes = new byte[Math.clamp(file.size(), HEADER_BYTES, MAX_BYTES)];
             file.salvage(0, ByteBuffer.wrap(bytes));
             int length = Bytes.getInt(bytes, Bytes.CRC_BYTES);
-            return length >= HEADER_BYTES && length <= bytes.length && Bytes.isIntact(bytes, 0, length)
+            return length >= HEADER_BYTES && length <= bytes.length && Bytes.isIntact(toggleMask(bytes), 0, length)
                     ? Arrays.copyOfRange(bytes, HEADER_BYTES, length)
                     : new byte[0];
         }
+    }
+
+    private static byte[] toggleMask(byte[] record) {
+        Bytes.putInt(record, 0, Bytes.getInt(record, 0) ^ CRC_MASK);
+        return record;
     }
 
     Done store(byte[] ends) throws IOException {
@@ -84,7 +92,7 @@ public final class WitnessFiles {
             if (file.size() == 0) {
                 disk.syncFolder();
             }
-            file.write(0, ByteBuffer.wrap(Bytes.stamp(bytes)));
+            file.write(0, ByteBuffer.wrap(toggleMask(Bytes.stamp(bytes))));
             file.sync();
         }
         next = 1 - next;

@@ -3,8 +3,11 @@ package dev.shardlog.cluster.backends;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.cluster.client.SeenEnds;
+import dev.shardlog.runtime.Disk;
 import dev.shardlog.testkit.SimDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +56,17 @@ class WitnessFilesTest {
 
         loaded(disk);
         assertThat(disk.list()).containsExactly(WitnessFiles.NAMES.getLast());
+    }
+
+    @Test
+    void theFileDoesNotPassForSeenEnds() throws IOException {
+        SimDisk disk = new SimDisk(new SplittableRandom(1));
+        loaded(disk).store(allAt(1));
+        try (Disk.File file = disk.open(SeenEnds.FILE)) {
+            file.write(0, ByteBuffer.wrap(disk.peek(WitnessFiles.NAMES.getLast())));
+        }
+
+        assertThat(SeenEnds.read(disk)).isEqualTo(KnownEnds.NONE);
     }
 
     @Test
