@@ -47,15 +47,15 @@ final class SlowLinkOrdersTest {
             150 | PUT /blue/_alias/shop | DELETE /blue/_alias/shop
             150 | PUT /blue/_alias/shop | DELETE /bl*/_alias/shop
             150 | PUT /blue/_alias/shop | DELETE /*/_alias/sh*
+            150 | PUT /blue/_alias/shop | DELETE /blue/_alias/sh*
+            150 | PUT /blue/_alias/shop | DELETE /blue; PUT /blue
+            150 | POST /_aliases {'actions':[{'remove':{'index':'*','alias':'shop'}},{'add':{'index':'blue','alias':'shop'}}]} | DELETE /blue; PUT /blue
             150 | PUT /blue/_settings {'refresh_interval':'-1'} | PUT /blue/_settings {'refresh_interval':'2s'}
             """)
     void anOrderThatTheLinkDelaysUndoesNothing(int delayMillis, String order, String later) {
         expectOk(OTHER, "PUT /blue");
         expectOk(OTHER, "PUT /_log/consumers/store");
-        Wires.Rule link = world.wires()
-                .hold(message -> message.from().equals(SLOW)
-                        && message.request() instanceof CommitCommand commit
-                        && commit.command() instanceof Command.Ordered);
+        Wires.Rule link = holdOrders();
         CompletableFuture<Http.Answer> late = send(SLOW, order);
         world.runUntil(Duration.ofSeconds(1), "the commit to be sent", () -> link.hits() > 0);
         world.runFor(Duration.ofMillis(delayMillis));
@@ -65,6 +65,26 @@ final class SlowLinkOrdersTest {
         link.lift();
 
         assertThat(world.await(late).json().at("/error/type").asString("")).isEqualTo(Failure.OVERTAKEN);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            200 | PUT /blue/_alias/shop
+            200 | POST /_aliases {'actions':[{'add':{'index':'blue','alias':'shop'}}]}
+            200 | POST /_aliases {'actions':[{'remove':{'index':'*','alias':'shop'}},{'add':{'index':'blue','alias':'shop'}}]}
+            503 | POST /_aliases {'actions':[{'remove_index':{'index':'blue'}}]}
+            503 | DELETE /blue
+            """)
+    void aRefusedCreationOvertakesDeletionsButNoAlias(int status, String order) {
+        expectOk(OTHER, "PUT /blue");
+        Wires.Rule link = holdOrders();
+        CompletableFuture<Http.Answer> late = send(SLOW, order);
+        world.runUntil(Duration.ofSeconds(1), "the commit to be sent", () -> link.hits() > 0);
+        world.runFor(Duration.ofMillis(150));
+        assertThat(world.await(send(OTHER, "PUT /blue")).status()).isEqualTo(400);
+        link.lift();
+
+        assertThat(world.await(late).status()).isEqualTo(status);
     }
 
     @ParameterizedTest(name = "it stalls: {0}")
@@ -124,6 +144,13 @@ final class SlowLinkOrdersTest {
 
             assertThat(answers).as(request).allMatch(Http.Answer::isOk);
         }
+    }
+
+    private Wires.Rule holdOrders() {
+        return world.wires()
+                .hold(message -> message.from().equals(SLOW)
+                        && message.request() instanceof CommitCommand commit
+                        && commit.command() instanceof Command.Ordered);
     }
 
     private void expectOk(String node, String request) {

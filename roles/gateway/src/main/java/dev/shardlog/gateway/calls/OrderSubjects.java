@@ -33,6 +33,9 @@ public final class OrderSubjects {
     /** A change of one alias on indexes that its subjects do not list. */
     private static final String WHOLE_ALIAS = "whole-alias";
 
+    /** A change of aliases that names this index, and has a pattern or deletes. */
+    private static final String WHOLE_INDEX = "whole-index";
+
     /** A change that names neither its indexes nor its aliases. */
     private static final String SWEEP = "sweep";
 
@@ -92,7 +95,8 @@ public final class OrderSubjects {
         List<String> own = named(INDEX, inPath(call));
         List<String> overtakes = concat(concat(own, changed(inPath(call))), List.of(ANY_INDEX));
         List<String> yieldsTo = concat(
-                concat(own, named(ALIASED, inPath(call))), concat(named(MAPPED, inPath(call)), List.of(INDEX_PATTERN)));
+                concat(concat(own, named(WHOLE_INDEX, inPath(call))), named(ALIASED, inPath(call))),
+                concat(named(MAPPED, inPath(call)), List.of(INDEX_PATTERN)));
         List<String> names = List.copyOf(bodyOf(call).path("aliases").propertyNames());
         List<String> aliases = changed(names);
         return aliases.isEmpty()
@@ -111,7 +115,7 @@ public final class OrderSubjects {
 
     /**
      * Changes of different aliases can come in any order. One that has a pattern or deletes an index is about every alias, and
-     * about the indexes that it names. A pattern names every index.
+     * about the indexes that it names. A pattern names every index. Only one that deletes yields to a creation that was refused.
      */
     public static Subjects aliases(ApiCall call) {
         JsonNode body = bodyOf(call);
@@ -124,25 +128,29 @@ public final class OrderSubjects {
         boolean deletes = !deleted.isEmpty();
         boolean anyAlias = hasPattern(aliases) || deletes;
         List<String> whole = named(WHOLE_ALIAS, exact(aliases));
+        List<String> wholeIndexes = named(WHOLE_INDEX, exact(indexes));
+        List<String> createdOrDeleted = deletes ? named(INDEX, exact(indexes)) : changed(exact(indexes));
         if (!anyAlias && !hasPattern(indexes)) {
             List<String> own = (long) indexes.size() * aliases.size() > MOST_PAIRS
                     ? concat(whole, changed(aliases))
                     : pairs(indexes, aliases);
             return aboutNames(
                     concat(concat(changed(aliases), named(ALIASED, indexes)), concat(own, List.of(ALIASES))),
-                    concat(concat(whole, named(INDEX, indexes)), concat(own, List.of(ANY_ALIAS))),
+                    concat(concat(whole, concat(wholeIndexes, createdOrDeleted)), concat(own, List.of(ANY_ALIAS))),
                     changed(aliases));
         }
         List<String> own = concat(
-                concat(concat(changed(exact(aliases)), whole), named(INDEX, exact(indexes))),
+                concat(concat(changed(exact(aliases)), whole), wholeIndexes),
                 anyAlias ? List.of(ALIASES, ANY_ALIAS) : List.of(ALIASES));
         if (!hasPattern(indexes)) {
-            List<String> yieldsTo = concat(own, named(ALIASED, indexes));
+            List<String> yieldsTo = concat(concat(own, createdOrDeleted), named(ALIASED, indexes));
             return aboutNames(own, deletes ? concat(yieldsTo, named(MAPPED, indexes)) : yieldsTo, List.of());
         }
         List<String> overtakes = concat(own, List.of(INDEX_PATTERN));
         List<String> yieldsTo = concat(
-                concat(own, concat(named(ALIASED, exact(deleted)), named(MAPPED, exact(deleted)))),
+                concat(
+                        concat(own, createdOrDeleted),
+                        concat(named(ALIASED, exact(deleted)), named(MAPPED, exact(deleted)))),
                 deletes ? List.of(ANY_INDEX, ANY_MAPPED) : List.of(ANY_INDEX));
         return hasPattern(aliases) || hasPattern(deleted)
                 ? new Subjects(overtakes, yieldsTo).and(SWEEP)
