@@ -13,4 +13,8 @@ Having a refused creation overtake nothing would have let the late deletion thro
 
 **Test.** `SlowLinkOrdersTest.aRefusedCreationOvertakesDeletionsButNoAlias`, of whose 5 cases 3 fail without the fix. The other two, and three new cases of `anOrderThatTheLinkDelaysUndoesNothing`, hold what must still be overtaken.
 
-**Cost.** An order has one more subject for each index that it names.
+**The second cause.** The first had been found by reading. The simulator showed it, but after its fix the tester's case still refused 15 of 300. The creations had mostly served to bring two copies of the alias together.
+The second was planned before the first landed, and held the names after it. Its command then only removed its own hold, which counted as a change, so being overtaken by its copy was a refusal.
+`NameChanger` now leaves a hold that is no longer needed out of the command, and aborts it (`anAliasSucceedsIfItsCopyLandsBeforeItHoldsTheNames`, which fails without that). The case then refused 0 of 300, twice.
+
+**Cost.** An order has one more subject for each index that it names. A hold that was not needed takes a commit of its own to end.

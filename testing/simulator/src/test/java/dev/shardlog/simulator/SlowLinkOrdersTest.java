@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.feed.MetadataProtocol.CommitCommand;
+import dev.shardlog.documents.mapping.Holds;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.testkit.Wires;
@@ -85,6 +86,26 @@ final class SlowLinkOrdersTest {
         link.lift();
 
         assertThat(world.await(late).status()).isEqualTo(status);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PUT /blue/_alias/shop",
+                "POST /_aliases {'actions':[{'remove':{'index':'*','alias':'shop'}},{'add':{'index':'blue','alias':'shop'}}]}"
+            })
+    void anAliasSucceedsIfItsCopyLandsBeforeItHoldsTheNames(String order) {
+        expectOk(OTHER, "PUT /blue");
+        Wires.Rule link = world.wires()
+                .hold(message -> message.from().equals(SLOW) && message.request() instanceof CommitCommand);
+        CompletableFuture<Http.Answer> second = send(SLOW, order);
+        world.runUntil(Duration.ofSeconds(1), "the hold to be sent", () -> link.hits() > 0);
+        expectOk(OTHER, order);
+        link.lift();
+
+        assertThat(world.await(second).status()).isEqualTo(200);
+        world.runFor(Duration.ofMillis(200));
+        assertThat(Holds.all(cluster.state())).isEmpty();
     }
 
     @ParameterizedTest(name = "it stalls: {0}")

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Creations;
+import dev.shardlog.documents.mapping.Holds;
 import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.ProducerId;
@@ -110,8 +111,17 @@ final class NameChanger {
                                 .thenCompose(settled -> hold.standsIn(settled)
                                                 && names.containsAll(
                                                         planned(plan, settled).namesToHold())
-                                        ? commitInTurn(by, plan.andThen(change -> change.use(hold, positions)), names)
+                                        ? commitInTurn(by, plan.andThen(using(hold, positions)), names)
                                         : attempt(by, plan, step, settled)))));
+    }
+
+    /** A change that a copy has made meanwhile leaves its hold to be aborted. Its command then changes nothing, so it may be overtaken. */
+    private static Consumer<NameChange> using(Holds.Hold hold, Map<Integer, Long> positions) {
+        return change -> {
+            if (!change.namesToHold().isEmpty()) {
+                change.use(hold, positions);
+            }
+        };
     }
 
     private CompletableFuture<Commit> commitInTurn(
