@@ -157,6 +157,7 @@ public final class Gateway implements HttpServer.Handler {
         this.fullDisks = new FullDisks(loop, metadata, surveyor);
         this.metrics = new Metrics(loop, surveyor);
         WriteEndpoints writes = new WriteEndpoints(loop, metadata, cluster);
+        ActionEndpoints actions = new ActionEndpoints(loop, metadata, cluster, search.documents());
         RecordEndpoints records = new RecordEndpoints(loop, metadata, cluster);
         ShardEndpoints shards = new ShardEndpoints(metadata, surveyor);
         Operators operators = new Operators(loop, metadata, tokens);
@@ -246,7 +247,8 @@ public final class Gateway implements HttpServer.Handler {
 
         routes.add(WRITE, "POST /_log/producers", writes::newProducer);
         new ProducerEndpoints(loop, metadata, cluster, operators).addTo(routes);
-        routes.addWithBody(WRITE, "POST /{index}/_append", writes::append);
+        routes.addWithBody(
+                WRITE, "POST /{index}/_append", call -> actions.withRoomForAppend(call, () -> writes.append(call)));
 
         routes.add(READ, "GET,POST /_refresh", replicas::refresh, IndexSelection.inertAnd());
         routes.add(READ, "GET,POST /{index}/_refresh", replicas::refresh, IndexSelection.inertAnd());
@@ -256,7 +258,7 @@ public final class Gateway implements HttpServer.Handler {
         IndexEndpoints.addTo(routes, operators, indexes);
         new StatsEndpoints(indexes, search.searching()).addTo(routes, admission);
         new GetEndpoints(search.documents()).addTo(routes, admission);
-        new ActionEndpoints(loop, metadata, cluster, search.documents()).addTo(routes, search);
+        actions.addTo(routes, search);
         new SearchEndpoints(loop, search, meter::noteItems).addTo(routes, admission);
     }
 

@@ -117,14 +117,28 @@ public final class ActionEndpoints {
                     ? Action.invalid("doc is missing")
                     : Failure.invalid("request body is required").as("parse_exception");
         }
-        return write(
+        Terms terms = termsOf(call);
+        Supplier<CompletableFuture<Reply>> answer = () -> write(
                 call,
-                termsOf(call),
+                terms,
                 () -> {
                     StrictJson.checkUtf8(body);
                     return List.of(Action.of(verb, call.variable("index"), call.optional("id"), call.query(), body));
                 },
                 (items, context) -> DocumentJson.single(items.getFirst(), context));
+        return memory.forWrites(
+                1, body.length, terms.key() != null, terms.deadlineNs(), answer, CompletableFuture::failedFuture);
+    }
+
+    /** Has a producer's request take turns for memory with the other writes. Like one with a key, it may be logged already. */
+    public CompletableFuture<Reply> withRoomForAppend(ApiCall call, Supplier<CompletableFuture<Reply>> append) {
+        return memory.forWrites(
+                1,
+                call.body().length,
+                true,
+                deadlines.after(call.arrivedNs()),
+                append,
+                CompletableFuture::failedFuture);
     }
 
     private CompletableFuture<Reply> bulk(ApiCall call) {
@@ -167,7 +181,8 @@ public final class ActionEndpoints {
         return call.offload()
                 .until(terms.deadlineNs())
                 .run(call.body().length / 16, lines::getAsInt)
-                .thenCompose(count -> memory.forLines(count, terms.key() != null, terms.deadlineNs(), answer, refused));
+                .thenCompose(count -> memory.forWrites(
+                        count, call.body().length, terms.key() != null, terms.deadlineNs(), answer, refused));
     }
 
     /** An update that returns its document is a read as well. */

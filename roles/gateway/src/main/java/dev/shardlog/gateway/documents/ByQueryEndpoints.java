@@ -273,8 +273,9 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
         }
 
         private CompletableFuture<List<Item>> log(List<ByQuery.Hit> hits, long bytes) {
-            return patiently(() -> memory.forLines(
+            return patiently(() -> memory.forWrites(
                     2 * hits.size(),
+                    bytes,
                     false,
                     loop.nowNs() + hold.toNanos(),
                     () -> call.offload()

@@ -19,6 +19,12 @@ final class WriteMemory {
     /** So few take no more than their connection, and must not queue behind a feed. */
     private static final int FREE_LINES = 32;
 
+    /** Until it is logged, a document is a write, part of an entry, and part of a message to its writer. */
+    private static final int COPIES = 3;
+
+    /** So small a request must not queue behind a feed either. */
+    private static final int FREE_BYTES = 64 << 10;
+
     private final Loop loop;
     private final MemoryQueue actions;
     private final MemoryQueue sources;
@@ -35,13 +41,17 @@ final class WriteMemory {
     }
 
     /** @param refused answers in place of {@code request} if that does not get its turn in time */
-    <T> CompletableFuture<T> forLines(
+    <T> CompletableFuture<T> forWrites(
             int lines,
+            long documentBytes,
             boolean keyed,
             long deadlineNs,
             Supplier<CompletableFuture<T>> request,
             Function<Failure, CompletableFuture<T>> refused) {
-        long bytes = lines <= FREE_LINES ? 0 : (long) HEAP_PER_LINE * Math.min(lines, 2 * BulkLimits.ACTIONS);
+        long ofLines = lines <= FREE_LINES ? 0 : (long) HEAP_PER_LINE * lines;
+        long ofCopies = documentBytes <= FREE_BYTES ? 0 : COPIES * documentBytes;
+        // The largest request has to fit the least heap.
+        long bytes = Math.min(ofLines + ofCopies, 2L * HEAP_PER_LINE * BulkLimits.ACTIONS);
         return inTurn(actions.take(bytes), deadlineNs, request, () -> refused.apply(refusal(keyed, "writes")));
     }
 
