@@ -50,7 +50,7 @@ public final class ActionEndpoints {
 
     private static final int LEAST_ACK_BYTES = 25;
 
-    /** After a longer wait for its turn, a bulk whose caller has gone is dropped. */
+    /** After a longer wait for its turn, a write whose caller has gone is dropped. */
     private static final Duration BRIEF_WAIT = Duration.ofSeconds(1);
 
     /** The parts of an {@link ActionWriter.Request} that are known before its body is parsed. */
@@ -118,14 +118,17 @@ public final class ActionEndpoints {
                     : Failure.invalid("request body is required").as("parse_exception");
         }
         Terms terms = termsOf(call);
-        Supplier<CompletableFuture<Reply>> answer = () -> write(
+        Supplier<CompletableFuture<Reply>> answer = unlessAbandoned(
                 call,
-                terms,
-                () -> {
-                    StrictJson.checkUtf8(body);
-                    return List.of(Action.of(verb, call.variable("index"), call.optional("id"), call.query(), body));
-                },
-                (items, context) -> DocumentJson.single(items.getFirst(), context));
+                () -> write(
+                        call,
+                        terms,
+                        () -> {
+                            StrictJson.checkUtf8(body);
+                            return List.of(
+                                    Action.of(verb, call.variable("index"), call.optional("id"), call.query(), body));
+                        },
+                        (items, context) -> DocumentJson.single(items.getFirst(), context)));
         return memory.forWrites(
                 1, body.length, terms.key() != null, terms.deadlineNs(), answer, CompletableFuture::failedFuture);
     }
@@ -152,16 +155,13 @@ public final class ActionEndpoints {
                 () -> BulkBody.lines(call.body()),
                 call,
                 terms,
-                () -> {
-                    if (loop.hasElapsed(startNs, BRIEF_WAIT)) {
-                        call.arrival().requireCaller();
-                    }
-                    return write(
-                            call,
-                            terms,
-                            () -> BulkBody.parse(call.body(), index, mostActions),
-                            (items, context) -> DocumentJson.bulk(items, context, tookMillis.getAsLong()));
-                },
+                unlessAbandoned(
+                        call,
+                        () -> write(
+                                call,
+                                terms,
+                                () -> BulkBody.parse(call.body(), index, mostActions),
+                                (items, context) -> DocumentJson.bulk(items, context, tookMillis.getAsLong()))),
                 // The JavaScript helper resends the items that get a 429, but gives up at a 429 for the whole.
                 refusal -> terms.key() != null
                         ? failedFuture(refusal)
@@ -170,6 +170,16 @@ public final class ActionEndpoints {
                                         taker -> BulkBody.forEach(call.body(), index, mostActions, taker),
                                         refusal,
                                         tookMillis.getAsLong())));
+    }
+
+    private Supplier<CompletableFuture<Reply>> unlessAbandoned(ApiCall call, Supplier<CompletableFuture<Reply>> write) {
+        long startNs = loop.nowNs();
+        return () -> {
+            if (loop.hasElapsed(startNs, BRIEF_WAIT)) {
+                call.arrival().requireCaller();
+            }
+            return write.get();
+        };
     }
 
     private CompletableFuture<Reply> withRoomFor(
