@@ -177,6 +177,32 @@ class PairedFeaturesTest {
     }
 
     @Test
+    void aBoostOfZeroDoesNotCountTowardAMinScore() {
+        shop("{'sold':{'type':'long'}}", "{'sold':1}", "{'sold':4}", "{'sold':9}");
+        String query = "{'function_score':{'field_value_factor':{'field':'sold'},'min_score':3,'boost':%s}}";
+
+        for (String zero : List.of(query.formatted(0), "{'bool':{'boost':0,'must':" + query.formatted(0.5) + "}}")) {
+            JsonNode hits = search("{'explain':true,'query':" + zero + "}").at("/hits/hits");
+
+            assertThat(ids(hits)).containsExactlyInAnyOrder("1", "2");
+            assertThat(hits).allMatch(hit -> hit.get("_score").doubleValue() == 0);
+        }
+    }
+
+    @Test
+    void theStartsOfShinglesTakeOnlyAPhraseOfOneWord() {
+        shop("{'s':{'type':'search_as_you_type'}}", "{'s':'red oak door'}", "{'s':'elm'}");
+
+        assertThat(found("{'match_phrase':{'s._index_prefix':'Oa'}}")).containsExactly("0");
+        assertThat(found("{'multi_match':{'query':'red oa','type':'phrase','fields':'s.*','lenient':true}}"))
+                .isEmpty();
+        assertThatThrownBy(() -> found("{'match_phrase':{'s._index_prefix':'red oak'}}"))
+                .hasMessageContaining("[s._index_prefix]");
+        assertThatThrownBy(() -> found("{'match_phrase_prefix':{'s._index_prefix':'oa'}}"))
+                .hasMessageContaining("[s._index_prefix]");
+    }
+
+    @Test
     void explainChangesNoHits() {
         shop("{'sold':{'type':'long'}}", "{'sold':1}", "{'sold':4}", "{'sold':9}");
 

@@ -213,7 +213,7 @@ class SearchMemoryTest {
         start(PLENTY, PLENTY, gateway.network());
         Partition partition = rig.state.layout().partitions().getFirst();
         // No parser makes a negative boost, which Lucene refuses, or too few floors.
-        Query phrase = new MatchPhrase("title", Analysis.STANDARD, "two words", 0, new MatchNone(), null);
+        Query phrase = new MatchPhrase("title", Analysis.STANDARD, "two words", 0, new MatchNone(), null, false);
         Search search = Search.counting(List.of(new Search.Scope("shop", phrase, new Boost(phrase, -1), List.of())));
         for (int floors : List.of(partition.shards().size(), 0)) {
             IndexerMessages.SearchPartitions request = new IndexerMessages.SearchPartitions(

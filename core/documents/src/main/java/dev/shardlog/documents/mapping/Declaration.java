@@ -103,7 +103,7 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
 
     /** Reads the body of {@code PUT /INDEX/_mapping}. */
     public static Declaration ofMappings(Mapping known, JsonNode request) {
-        return ofMappings(known, request, true);
+        return ofMappings(known, parsing(BAD_MAPPING, () -> MappingJson.withStoredNullValues(known, request)), true);
     }
 
     private static Declaration ofMappings(Mapping known, JsonNode json, boolean late) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -90,6 +91,26 @@ public final class MappingJson {
         for (Map.Entry<String, JsonNode> property : Json.members("properties", object.get("properties"))) {
             taker.accept(prefix + property.getKey(), property.getValue());
             forEachProperty(prefix + property.getKey() + ".", property.getValue(), taker);
+        }
+    }
+
+    /** A copy in which a number stands for the {@code null_value} that release 0.5.0 made of it, such as "42.50", if the field has that. */
+    static JsonNode withStoredNullValues(Mapping known, JsonNode mappings) {
+        JsonNode copy = mappings.deepCopy();
+        forEachProperty(copy, (path, spelled) -> keepNullValue(known.fields().get(path), spelled));
+        return copy;
+    }
+
+    private static void keepNullValue(@Nullable Field old, JsonNode json) {
+        if (old == null || !(json instanceof ObjectNode spelled)) {
+            return;
+        }
+        String stored = old.options().values().nullValue();
+        JsonNode asked = spelled.path("null_value");
+        if (asked.isNumber()
+                && (asked.asString().equals(stored)
+                        || asked.decimalValue().toString().equals(stored))) {
+            spelled.put("null_value", stored);
         }
     }
 

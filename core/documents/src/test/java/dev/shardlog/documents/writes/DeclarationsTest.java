@@ -158,6 +158,21 @@ class DeclarationsTest {
     }
 
     @Test
+    void aNumberRestatesTheNullValueThatAnEarlierReleaseMadeOfIt() {
+        String mappings = """
+                {'properties':{'o':{'properties':{'k':{'type':'keyword','null_value':%s}}},'n':{'type':'long','null_value':%s}}}""";
+        declare(shard, Declaration.ofNewIndex(json("{'mappings':" + mappings.formatted("'42.50'", "0") + "}")));
+
+        assertThat(Declaration.ofMappings(shard.mapping(), json(mappings.formatted("42.50", "-0")))
+                        .fields())
+                .isEmpty();
+        for (String other : List.of("42.51", "'42.5'")) {
+            assertThatThrownBy(() -> Declaration.ofMappings(shard.mapping(), json(mappings.formatted(other, "0"))))
+                    .hasMessageContaining("mapper [o.k] cannot be changed");
+        }
+    }
+
+    @Test
     void settingsCannotChangeHowAFieldIsIndexedOrTakeAwayWhatItNames() {
         declare(
                 shard,

@@ -24,6 +24,9 @@ final class PhrasePrefixTranslator {
         if (words.isEmpty()) {
             return translator.translate(phrase.wordless(), scored);
         }
+        if (ShinglePhrase.isAmongStarts(phrase)) {
+            return ShinglePhrase.misfit(phrase);
+        }
         ShinglePhrase shingles = ShinglePhrase.of(phrase, words);
         if (shingles != null) {
             return shingles.unfinished(translator, asked.maxExpansions(), scored);

@@ -28,6 +28,12 @@ final class PhraseTranslator {
         if (words.isEmpty()) {
             return translator.translate(phrase.wordless(), scored);
         }
+        // OpenSearch seeks a synonym of several words in any field.
+        if (ShinglePhrase.isAmongStarts(phrase)
+                && words.getFirst().position() != words.getLast().position()
+                && words.stream().allMatch(word -> word.length() == 1)) {
+            return ShinglePhrase.misfit(phrase);
+        }
         ShinglePhrase shingles = ShinglePhrase.of(phrase, words);
         if (shingles != null) {
             return shingles.whole(translator, scored);

@@ -6,6 +6,7 @@ import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.store.Analyzers;
 import dev.shardlog.query.queries.MatchPhrase;
 import dev.shardlog.query.queries.Query;
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,19 @@ record ShinglePhrase(String path, List<Analyzers.Word> runs) {
         }
         int size = Math.min(choices.size(), shingles.words());
         return size == 1 ? null : joining(phrase.path(), choices, size);
+    }
+
+    static boolean isAmongStarts(MatchPhrase phrase) {
+        return phrase.shingles() instanceof Shingles(Shingles.Role role, int _) && role == Shingles.Role.PREFIXES;
+    }
+
+    /** For a phrase of several words, or an unfinished one, among the starts of shingles. */
+    static Clause misfit(MatchPhrase phrase) {
+        if (phrase.lenient()) {
+            return Clause.NOTHING;
+        }
+        throw Failure.invalid("[" + phrase.path() + "] takes no phrase of several words and no phrase prefix; search ["
+                + Mapping.parentOf(phrase.path()) + "]");
     }
 
     /** Null if the synonyms make more shingles than a query may have. */

@@ -94,6 +94,9 @@ public final class Translator {
     public Clause translate(Query query, boolean scored) throws IOException {
         return switch (query) {
             case Bool bool -> BoolTranslator.translate(this, bool, scored);
+            // Lucene takes this for a constant_score, so the 0 does not count toward a min_score within.
+            case Boost(Query inner, float factor)
+            when factor == 0 -> boosted(0, () -> constant(matching(inner), scored));
             case Boost boosted -> boosted(boosted.factor(), () -> translate(boosted.query(), scored));
             case Boosting boosting -> unboosted(boosting.withBoost(boost), scored);
             case ConstantScore constant -> constant(matching(constant.query()), scored);

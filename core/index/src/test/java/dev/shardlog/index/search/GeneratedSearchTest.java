@@ -96,7 +96,7 @@ class GeneratedSearchTest {
 
     @Test
     void theScoresOfManyCommonPhrasesCountAgainstTheMemory() throws IOException {
-        Query phrase = new MatchPhrase("title", Analysis.STANDARD, "w0 w1", 0, new MatchNone(), null);
+        Query phrase = new MatchPhrase("title", Analysis.STANDARD, "w0 w1", 0, new MatchNone(), null, false);
         Query any = new DisMax(Collections.nCopies(400, phrase), 0);
         Search search = Search.counting(List.of(new Search.Scope("shop", any, null, List.of())))
                 .withTop(1, 0, 0);

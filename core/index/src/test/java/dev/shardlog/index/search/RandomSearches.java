@@ -110,7 +110,8 @@ final class RandomSearches {
                         "w" + random.nextInt(3) + " " + Product.words(random, 1),
                         random.nextInt(3),
                         new MatchNone(),
-                        null);
+                        null,
+                        false);
             case 4 -> new Ids(some(300, () -> "p" + random.nextInt(3000)));
             case 5 -> new ScoredTerm(path, Product.words(random, 1));
             default ->
