@@ -45,3 +45,5 @@ All ran on four cores and one disk of a machine whose load was 25 to 43 on 32 co
 ## Getting out of the wait
 
 Bring the data back; or declare both brokers lost, if the third has run throughout; or run `recover --accept-loss`. That took two runs at first ([wrong-533](bugs/wrong-533.md)).
+
+Testers found two more things. Stand-ins need lasting disks ([loss-511](bugs/loss-511.md)). And while every disk but the brokers' is full, no write is acknowledged.

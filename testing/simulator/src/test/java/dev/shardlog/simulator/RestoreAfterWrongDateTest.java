@@ -108,12 +108,29 @@ class RestoreAfterWrongDateTest {
         scene.ask("DELETE /shop", "");
         scene.ask("PUT /shop/_doc/" + lagging, "{}");
 
-        String latest = dateNamedBy(scene.tryTo("PUT /_log/jobs/copy", JobScene.restoring("shop", scene.now())));
-        scene.ask("PUT /_log/jobs/copy", JobScene.restoring("shop", latest));
+        String deleted = scene.tryTo("PUT /_log/jobs/copy", JobScene.restoring("shop", scene.now()))
+                .json()
+                .at("/error/reason")
+                .asString()
+                .replaceAll(".*deleted as of (\\S+);.*", "$1");
+        scene.ask("PUT /_log/jobs/copy", JobScene.restoring("shop", deleted));
         scene.awaitDone("copy");
 
         assertThat(scene.ask("POST /copy/_search", "{}").findValuesAsString("_id"))
                 .containsExactly(lagging);
+    }
+
+    @Test
+    void theFirstDateThatARefusalNamesGivesTheIndexThatWasDeleted() {
+        restartWithDateAheadBy(Duration.ofHours(2));
+        Map<String, Long> ledger = scene.feedFor("shop", 2);
+        restartWithDateAheadBy(Duration.ZERO);
+        String at = scene.now();
+        scene.ask("DELETE /shop", "");
+
+        String named = dateNamedBy(scene.tryTo("PUT /_log/jobs/copy", JobScene.restoring("shop", at)));
+
+        scene.restoreAndCheck("shop", named, "copy", ledger);
     }
 
     private static String dateNamedBy(Http.Answer refusal) {

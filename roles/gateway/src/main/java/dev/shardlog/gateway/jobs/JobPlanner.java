@@ -86,7 +86,8 @@ final class JobPlanner {
         long aheadMicros = around.metadata().nowMicros() + TOLERATED_SKEW_MICROS;
         return future.latestBefore(tails).thenCompose(written -> {
             // A deletion is dated by the shard that is furthest ahead, so it can be later than every write.
-            long latest = Math.max(written, Retirement.latestOf(around.state(), index));
+            long deleted = Retirement.latestOf(around.state(), index);
+            long latest = Math.max(written, deleted);
             boolean isAhead = latest > aheadMicros;
             if (atMicros > (isAhead ? latest : nowMicros)) {
                 throw Failure.invalid("that time is in the future; the cluster's is " + spell(nowMicros));
@@ -107,7 +108,7 @@ final class JobPlanner {
                                     .thenCompose(next -> future.latestBefore(stops)
                                             .thenApply(last -> {
                                                 if (last != atMicros) {
-                                                    wrong.forEach(span -> requireLater(span, next, latest));
+                                                    wrong.forEach(span -> requireLater(span, next, written, deleted));
                                                 }
                                                 return stops;
                                             })));
@@ -119,12 +120,15 @@ final class JobPlanner {
      *
      * @param next the timestamps of each shard's first write that would be left out
      */
-    private static void requireLater(WrongDates.Span wrong, NavigableSet<Long> next, long latest) {
+    private static void requireLater(WrongDates.Span wrong, NavigableSet<Long> next, long written, long deleted) {
         if (!next.isEmpty() && wrong.contains(next.first())) {
-            throw Failure.invalid(
-                    "the date was once ahead, so writes since then are dated up to "
-                            + spell(Math.min(latest, wrong.untilMicros()))
-                            + ", and may have come before that time. Give that date for all of them, or a record's exact timestamp");
+            throw Failure.invalid("the date was once ahead, so writes since then are dated up to "
+                    + spell(Math.min(written, wrong.untilMicros()))
+                    + ", and may have come before that time. Give that date for all of them, or a record's exact timestamp"
+                    + (wrong.contains(deleted)
+                            ? ". The index was deleted as of " + spell(deleted)
+                                    + "; an earlier date gives that index, and this one its successor"
+                            : ""));
         }
     }
 
