@@ -44,6 +44,7 @@ final class Flow {
     private final Map<Integer, ShardQueue> queues = new HashMap<>();
     private final AtomicLong attempts = new AtomicLong();
     private final AtomicLong audits = new AtomicLong();
+    private volatile long slowestAnswerNs;
     private volatile @Nullable Failure failure;
 
     Flow(ProducerOptions options, boolean waitsForRoom, Aliases aliases, Listener listener) {
@@ -88,6 +89,16 @@ final class Flow {
 
     void countAttempts(int writes) {
         attempts.setRelease(attempts.getPlain() + writes);
+    }
+
+    void noteAnswer(long waitNs) {
+        if (waitNs > slowestAnswerNs) {
+            slowestAnswerNs = waitNs;
+        }
+    }
+
+    long slowestAnswerNs() {
+        return slowestAnswerNs;
     }
 
     void countAudit() {

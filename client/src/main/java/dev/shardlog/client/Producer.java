@@ -8,6 +8,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -110,6 +111,11 @@ public final class Producer implements AutoCloseable {
     /** How many times writes have been sent, first attempts included and audits left out. */
     public long attempts() {
         return flow.attempts();
+    }
+
+    /** The longest that one attempt has waited for its acknowledgement, its refusal or its timeout. */
+    public Duration slowestAnswer() {
+        return Duration.ofNanos(flow.slowestAnswerNs());
     }
 
     /** How many acknowledged entries have been sent again and got the same answer. */

@@ -128,12 +128,14 @@ public final class Router {
         void hear(Append.Answers answers) {
             boolean open = calls.contains(this);
             boolean logged = false;
+            long waitNs = open ? loop.nowNs() - sentNs : 0;
             List<ShardQueue.Attempt> refused = new ArrayList<>();
             for (int i = 0; i < answers.count(); i++) {
                 if (!answered.get(answers.entry(i))) {
                     answered.set(answers.entry(i));
                     ShardQueue.Attempt attempt = attempts.get(answers.entry(i));
                     Verdict verdict = answers.verdict(i);
+                    attempt.queue().flow.noteAnswer(waitNs);
                     logged |= verdict == Verdict.LOGGED;
                     if (open
                             && (verdict == Verdict.OVERLOADED
@@ -164,6 +166,7 @@ public final class Router {
             }
             for (ShardQueue.Attempt attempt : unanswered()) {
                 release(attempt);
+                attempt.queue().flow.noteAnswer(loop.nowNs() - sentNs);
                 attempt.queue().failed(attempt, failure);
             }
         }

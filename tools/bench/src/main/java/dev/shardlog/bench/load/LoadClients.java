@@ -12,12 +12,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A run's clients and producers, and the bound on what they may have unacknowledged together. */
 public final class LoadClients implements AutoCloseable {
@@ -42,6 +45,7 @@ public final class LoadClients implements AutoCloseable {
     private final long mostBacklogBytes = Runtime.getRuntime().maxMemory() / 3;
     private final List<ShardlogClient> clients = new ArrayList<>();
     private final Queue<Sender> senders = new ConcurrentLinkedQueue<>();
+    private final Map<String, GroupTally> groups = new ConcurrentSkipListMap<>();
     private final AtomicLong backlogBytes = new AtomicLong();
     private final LongAdder writes = new LongAdder();
     private final LongAdder bytes = new LongAdder();
@@ -79,7 +83,12 @@ public final class LoadClients implements AutoCloseable {
         return bytes.sum();
     }
 
-    /** How often those writes were sent. It also lets go of the producers that have finished. */
+    /** The scenario's groups of producers, by name. */
+    public Map<String, GroupTally> groups() {
+        return groups;
+    }
+
+    /** How often the writes were sent. It also lets go of the producers that have finished. */
     public synchronized long attempts() {
         long attempts = pastAttempts;
         for (Iterator<Sender> each = senders.iterator(); each.hasNext(); ) {
@@ -130,15 +139,16 @@ public final class LoadClients implements AutoCloseable {
 
     /** A producer with the default timeouts. */
     Sender newFeed() {
-        return add(errandsClient.newProducer(UNBOUNDED));
+        return add(errandsClient.newProducer(UNBOUNDED), null);
     }
 
     Sender newSender(ShardlogClient client, Scenario.Producers group) {
-        return add(client.newProducer(UNBOUNDED
+        ProducerOptions options = UNBOUNDED
                 .withTimeout(Duration.ofMillis(group.timeoutMs()))
                 .withBackoff(
                         Duration.ofMillis(group.backoffMs()), Duration.ofMillis(group.backoffMaxMs()), group.jitter())
-                .withAuditFraction(group.resendAckedFraction())));
+                .withAuditFraction(group.resendAckedFraction());
+        return add(client.newProducer(options), groups.computeIfAbsent(group.name(), name -> new GroupTally()));
     }
 
     boolean admit(DueWrites batch) {
@@ -157,8 +167,8 @@ public final class LoadClients implements AutoCloseable {
         backlogBytes.addAndGet(-weight(batch));
     }
 
-    private Sender add(Producer producer) {
-        Sender sender = new Sender(stage, this, producer);
+    private Sender add(Producer producer, @Nullable GroupTally group) {
+        Sender sender = new Sender(stage, this, producer, group);
         senders.add(sender);
         return sender;
     }

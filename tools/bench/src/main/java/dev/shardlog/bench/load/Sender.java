@@ -18,6 +18,7 @@ public final class Sender {
     private final Stage stage;
     private final LoadClients traffic;
     private final Producer producer;
+    private final @Nullable GroupTally group;
     /** Null once acknowledged, since the order in real time then covers the next. So it does not outlive a collection. */
     private final AtomicReferenceArray<@Nullable Sent> lastByShard;
 
@@ -25,7 +26,8 @@ public final class Sender {
     private volatile boolean crashed;
     private volatile boolean retired;
 
-    Sender(Stage stage, LoadClients traffic, Producer producer) {
+    Sender(Stage stage, LoadClients traffic, Producer producer, @Nullable GroupTally group) {
+        this.group = group;
         this.stage = stage;
         this.traffic = traffic;
         this.producer = producer;
@@ -75,6 +77,9 @@ public final class Sender {
         if (probe.isCompletedExceptionally()) {
             judge(Failure.of(probe.exceptionNow()), Failure.Kind.CONFLICT);
         }
+        if (group != null) {
+            group.ended(producer);
+        }
         producer.close();
     }
 
@@ -88,7 +93,7 @@ public final class Sender {
                     .broken(Promise.ACKNOWLEDGED_WRITES_ARE_SAVED, ack + " is not of shard " + batch.shards[part]);
         }
         RunHistory.OfShard history = stage.history().of(batch.shards[part]);
-        history.waits().record(batch.dueS, stage.clock().nowS() - batch.dueS, batch.parts[part].count());
+        recordWait(batch, part, stage.clock().nowS() - batch.dueS);
         history.ledger().acked(batch.parts[part], ack.position(), ack.timestamp());
         batch.answered[part] = true;
         lastByShard.compareAndSet(batch.shards[part], batch.parts[part], null);
@@ -129,9 +134,14 @@ public final class Sender {
     }
 
     private void never(DueWrites batch, int part) {
-        stage.history()
-                .of(batch.shards[part])
-                .waits()
-                .record(batch.dueS, Double.POSITIVE_INFINITY, batch.hashes[part].length);
+        recordWait(batch, part, Double.POSITIVE_INFINITY);
+    }
+
+    private void recordWait(DueWrites batch, int part, double waitS) {
+        int writes = batch.hashes[part].length;
+        stage.history().of(batch.shards[part]).waits().record(batch.dueS, waitS, writes);
+        if (group != null) {
+            group.waits().record(batch.dueS, waitS, writes);
+        }
     }
 }

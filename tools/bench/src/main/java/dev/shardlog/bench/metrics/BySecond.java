@@ -14,6 +14,8 @@ public record BySecond(Stage stage, Queries queries, Gauges gauges, Waits latene
     /** By name, each with one figure for each second. */
     public Map<String, List<Figure>> all() {
         Map<String, List<Figure>> all = new LinkedHashMap<>();
+        gauges.groups()
+                .forEach((name, group) -> all.put("ack_p99_ms." + name, quantiles(0.99, List.of(group.waits()))));
         all.put("query_p50_ms", quantiles(0.5, queries.waits()));
         all.put("query_p99_ms", quantiles(0.99, queries.waits()));
         queries.waitsByKind()

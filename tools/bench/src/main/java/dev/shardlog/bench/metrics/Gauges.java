@@ -2,6 +2,7 @@ package dev.shardlog.bench.metrics;
 
 import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Stage;
+import dev.shardlog.bench.load.GroupTally;
 import dev.shardlog.bench.load.LoadClients;
 import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.nodes.ThreadTime;
@@ -177,6 +178,10 @@ public final class Gauges {
     /** The part of the bill's transfer that gets and searches caused. */
     Bill billOfQueries(double fromS, double toS) {
         return Bill.ofTraffic(stage.part().leads() ? crossedQueryBytes.between(fromS, toS) / (toS - fromS) : 0, 0, 0);
+    }
+
+    Map<String, GroupTally> groups() {
+        return traffic.groups();
     }
 
     Figure attemptsPerWrite(double fromS, double toS) {

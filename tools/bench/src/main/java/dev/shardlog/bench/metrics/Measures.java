@@ -125,6 +125,15 @@ public record Measures(
         for (Metric metric : Metric.values()) {
             all.put(metric.label(), of(metric, Scope.WHOLE, () -> acks));
         }
+        gauges.groups().forEach((name, group) -> {
+            Spread waits = Spread.of(List.of(group.waits()), 0, FOR_EVER);
+            all.put(Metric.ACK_P50_MS.label() + "." + name, quantile(0.5, waits));
+            all.put(Metric.ACK_P99_MS.label() + "." + name, quantile(0.99, waits));
+            all.put(Metric.ACK_MAX_MS.label() + "." + name, quantile(1, waits));
+            all.put(Metric.ATTEMPTS_PER_WRITE.label() + "." + name, new Ratio((double) group.attempts(), (double)
+                    waits.count()));
+            all.put("slowest_answer_ms." + name, new Worst(group.slowestAnswerMs()));
+        });
         Bill bill = bill(0, loadS);
         all.put(Metric.MONTHLY_DOLLARS.label() + ".transfer", new Total(bill.transfer()));
         all.put(
