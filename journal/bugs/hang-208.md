@@ -1,6 +1,6 @@
 # hang-208: a node that has just woken refuses appends late
 
-**Open.** **Found by** the outside checker, in [`three-failures`](../last-check.md): 2.9 to 3.7 s, on busy cores.
+**Fixed.** **Found by** the outside checker, in [`three-failures`](../last-check.md): 2.9 to 3.7 s, on busy cores.
 
 **How it shows.** On real processes, an indexer was paused for 3 s while appends queued on connections of their own. The writers were then paused, and the indexer woken. An append that was sent at that moment got its 503 after:
 
@@ -12,6 +12,9 @@
 
 **A wrong guess.** That a slow loop is enough. With 100 times the usual costs, no simulated refusal took 1.9 s, since late timers count as a stall. A real loop runs its timers while it reads the backlog.
 
-**The fix to try.** Have the HTTP server say when it has emptied its queue of connections, and date all that it reads until then from the stall. A longer memory only moves the bound, and leaves new writes 300 ms for longer.
+**Fix.** A stall lasts until the loop has emptied its listeners' queues (`Loop.caughtUpNs`), and is remembered for 500 ms from then. That also dates an order behind such a backlog from before the stall, where it had counted as new.
+A longer memory would only have moved the bound.
 
-**Test.** `SlowNodesTest.anAppendBehindTheBacklogOfAPauseIsRefusedInTime`. The simulator has no sockets, so the test hands over a backlog in the 750 ms that were measured.
+**Cost.** Writes that are read during that backlog have as little as 300 ms before their 503.
+
+**Test.** `SlowNodesTest.anAppendBehindTheBacklogOfAPauseIsRefusedInTime`. The simulator has no sockets, so the test hands over a backlog in the 750 ms that were measured. `HttpServerTest.aLoopHasNotCaughtUpWhileConnectionsOfItsStallAreQueued` has the sockets' part.

@@ -1,6 +1,6 @@
 # wrong-532: writes followed a swap that a recovery then undid
 
-**Open in part;** the end says which. **Found by** the simulator, seed 2000000081 at 836678f1.
+**Fixed.** **Found by** the simulator, seed 2000000081 at 836678f1.
 
 **How it showed.** After a recovery with no loss, the resend of a sound `_append` through an alias got 409.
 
@@ -17,7 +17,7 @@ Those writes lay in an index that the alias had never had. A read through it mis
 
 **Cost.** A swap holds writes for one more put and two commits, or for 1 s in an outage of the bucket. Direct writes to the new index wait as long.
 
-**Left.** If no metadata leader answers, writes go on after about 3 s, as an indexer's outcomes do. The swap may have been answered, so waiting would stop writes for a plain outage of the metadata.
-So it can still happen if the members stop between a swap and its archiving, writes go on, and the members' disks are then lost. `soIsOneThatWasFirstSentWhileTheMetadataWasDown` is expected to fail.
+**The first fix left a case.** If no metadata leader answered, writes went on after about 3 s. The swap might have been answered, so waiting would have stopped writes for a plain outage of the metadata.
+Now a writer confirms a swap's release only once it holds no name for it, and holds them for as long as it takes. `soIsOneThatWasFirstSentWhileTheMetadataWasDown` fails without that.
 
-**Left to try.** Answer a swap only once every writer knows that it is archived. Writes could then wait for as long as the metadata is down, as they do under a hold.
+**Its cost.** If the metadata stops in the middle of a swap, writes to its names wait until it is back, as they already did under the hold. So they do on a writer that was cut off before the release.

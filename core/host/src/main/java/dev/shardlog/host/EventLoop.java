@@ -42,6 +42,8 @@ public final class EventLoop implements Loop, AutoCloseable {
     private final RandomGenerator random;
     private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
     private final AtomicBoolean stopped = new AtomicBoolean();
+    private long caughtUpNs = nowNs();
+    private boolean accepted;
 
     public EventLoop(String name, Consumer<Throwable> onFatal) {
         this(name, Timings.DEFAULT, onFatal);
@@ -56,13 +58,25 @@ public final class EventLoop implements Loop, AutoCloseable {
         byte[] seed = new byte[SEED_BYTES];
         new SecureRandom().nextBytes(seed);
         this.random = RandomGeneratorFactory.of("L128X256MixRandom").create(seed);
-        this.thread = new SingleThreadIoEventLoop(
-                null,
-                new DefaultThreadFactory(name, true),
-                Sockets.ioHandler(),
-                Integer.MAX_VALUE,
-                RejectedExecutionHandlers.reject(),
-                TASK_QUANTUM_MS);
+        this.thread =
+                new SingleThreadIoEventLoop(
+                        null,
+                        new DefaultThreadFactory(name, true),
+                        Sockets.ioHandler(),
+                        Integer.MAX_VALUE,
+                        RejectedExecutionHandlers.reject(),
+                        TASK_QUANTUM_MS) {
+                    @Override
+                    protected int runIo() {
+                        long startNs = nowNs();
+                        accepted = false;
+                        int events = super.runIo();
+                        if (!accepted) {
+                            caughtUpNs = startNs;
+                        }
+                        return events;
+                    }
+                };
     }
 
     @Override
@@ -79,6 +93,16 @@ public final class EventLoop implements Loop, AutoCloseable {
     @Override
     public long awakeNs() {
         return awake.nowNs();
+    }
+
+    @Override
+    public long caughtUpNs() {
+        return caughtUpNs;
+    }
+
+    /** A turn accepts only some of the queued connections, so only one that accepts none shows that the queues are empty. */
+    void noteAccept() {
+        accepted = true;
     }
 
     @Override

@@ -34,6 +34,7 @@ class HttpServerTest implements HttpServer.Handler {
     private final EventLoop loop = new EventLoop("test", fatal::add);
     private final CompletableFuture<Call> heldCall = new CompletableFuture<>();
     private final Semaphore heldCalls = new Semaphore(0);
+    private volatile long stalledNs;
     private final CompletableFuture<Reply> heldReply = new CompletableFuture<>();
     private final HttpServer server =
             new HttpServer(loop, new Address("127.0.0.1", 0), new HttpServer.Limits(BODY_LIMIT, 1500), this);
@@ -44,6 +45,7 @@ class HttpServerTest implements HttpServer.Handler {
         return switch (call.uri()) {
             case "/slow" -> loop.sleep(Duration.ofMillis(30)).thenApply(done -> echo);
             case "/large" -> completedFuture(Reply.of(200, "text/plain", new byte[LARGE_BYTES]));
+            case "/caught-up" -> completedFuture(refusal(200, Boolean.toString(loop.caughtUpNs() - stalledNs > 0)));
             case "/broken" -> throw new IllegalStateException("a bug");
             case "/held" -> {
                 heldCall.complete(call);
@@ -94,6 +96,31 @@ class HttpServerTest implements HttpServer.Handler {
                     .map(found -> found.group())
                     .toList();
         }
+    }
+
+    @Test
+    void aLoopHasNotCaughtUpWhileConnectionsOfItsStallAreQueued() throws IOException {
+        Semaphore stalled = new Semaphore(0);
+        Semaphore wake = new Semaphore(0);
+        loop.execute(() -> {
+            stalled.release();
+            wake.acquireUninterruptibly();
+        });
+        stalled.acquireUninterruptibly();
+        stalledNs = loop.nowNs();
+        String ask = "GET /caught-up HTTP/1.1\r\nConnection: close\r\n\r\n";
+        List<Socket> queued = new ArrayList<>();
+        for (int count = 0; count < 100; count++) {
+            queued.add(send(ask));
+        }
+        wake.release();
+
+        List<String> said = new ArrayList<>();
+        for (Socket socket : queued) {
+            said.add(answers(socket).getLast());
+        }
+        assertThat(said).containsOnly("<false>");
+        assertThat(answers(send(ask))).endsWith("<true>");
     }
 
     @Test

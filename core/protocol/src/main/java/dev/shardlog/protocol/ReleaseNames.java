@@ -8,7 +8,7 @@ import java.util.List;
 @WireName("writer.release-names")
 public record ReleaseNames(long version) implements Request<ReleaseNames.Released> {
     /**
-     * @param shards those that it can write to, and whose drops are durable. None until it knows that version
+     * @param shards those that it can write to, and whose drops are durable. None until it knows that version, and holds no name for it
      * @param aheadMicros by how much their timestamps are ahead of the cluster's time, at most
      */
     public record Released(List<Integer> shards, long aheadMicros) {}

@@ -29,6 +29,11 @@ public interface Loop extends Executor {
      */
     long awakeNs();
 
+    /** Every connection that was made to this node before this time has been accepted. Later ones may still be queued. Read it only on the loop. */
+    default long caughtUpNs() {
+        return nowNs();
+    }
+
     Timings timings();
 
     RandomGenerator random();

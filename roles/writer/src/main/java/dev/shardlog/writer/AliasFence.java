@@ -159,7 +159,7 @@ final class AliasFence {
 
     /** Only the metadata ends a hold. This tells where that has happened. */
     private ReleaseNames.Released release(ReleaseNames release) {
-        List<ShardLog> logs = release.version() > version
+        List<ShardLog> logs = release.version() > version || moves.awaits(release.version())
                 ? List.of()
                 : shards.all().stream()
                         .flatMap(shard -> Stream.ofNullable(shard.writableLog()))

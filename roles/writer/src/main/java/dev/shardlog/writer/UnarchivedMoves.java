@@ -7,10 +7,13 @@ import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,11 +21,16 @@ import java.util.concurrent.CompletableFuture;
  * that its name never meant, where neither a reader nor its own resend finds it.
  */
 final class UnarchivedMoves {
+    private static final Duration RETRY = Duration.ofMillis(100);
+
     private final Loop loop;
     private final ArchiveWaits archive;
 
     /** By name, the version of the aliases that moved it. */
     private final Map<String, Long> moved = new HashMap<>();
+
+    /** The versions of the metadata that those names wait for. */
+    private final NavigableSet<Long> awaited = new TreeSet<>();
 
     private long settled;
 
@@ -35,13 +43,19 @@ final class UnarchivedMoves {
         return moved.keySet();
     }
 
+    /** Whether a change up to this version of the metadata still holds names. It would go on holding them through an outage of the metadata. */
+    boolean awaits(long version) {
+        return awaited.floor(version) != null;
+    }
+
     /**
      * Call it for each new version of the aliases.
      *
      * @param freed runs if names leave later
      */
     void follow(ClusterState state, Aliases aliases, Runnable freed) {
-        CompletableFuture<Done> recoverable = archive.archivedOrOwed(AliasHistory.changedAt(state));
+        long changedAt = AliasHistory.changedAt(state);
+        CompletableFuture<Done> recoverable = loop.retry(RETRY, () -> true, () -> archive.archivedOrOwed(changedAt));
         if (recoverable.isDone()) {
             settle(aliases);
             return;
@@ -54,8 +68,11 @@ final class UnarchivedMoves {
                 moved.merge(Objects.requireNonNullElse(alias.index(), name), until, Math::max);
             }
         });
-        // Also if it fails, since writes go on without the metadata.
+        if (!moved.isEmpty()) {
+            awaited.add(changedAt);
+        }
         loop.after(recoverable, () -> {
+            awaited.headSet(changedAt, true).clear();
             settle(aliases);
             freed.run();
         });

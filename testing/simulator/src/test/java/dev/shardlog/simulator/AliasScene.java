@@ -102,6 +102,11 @@ final class AliasScene {
 
     /** Returns once every shard's writer knows of the change. */
     void change(Consumer<NameChange> plan) {
+        release(commit(plan));
+    }
+
+    /** All but the last step. Returns the version of the metadata that has the change. */
+    long commit(Consumer<NameChange> plan) {
         String key = Holds.key(world.random().nextLong(), "admin");
         Set<String> names = planned(plan).namesToHold();
         ClusterState held = world.await(admin.metadata().commit(Holds.hold(key, names)));
@@ -109,8 +114,12 @@ final class AliasScene {
                 fencer.hold(new HoldNames(held.version(), names), held.routes().epochs(), deadlineNs())));
         NameChange change = planned(plan);
         change.use(new Holds.Hold(key, held.versionOf(key)), positions);
-        ClusterState changed = world.await(admin.metadata().commit(change.command(ProducerId.issue(app))));
-        world.await(persist(() -> fencer.release(changed.version(), deadlineNs())));
+        return world.await(admin.metadata().commit(change.command(ProducerId.issue(app))))
+                .version();
+    }
+
+    void release(long version) {
+        world.await(persist(() -> fencer.release(version, deadlineNs())));
     }
 
     /** Frees the name of a deleted index. */

@@ -13,7 +13,6 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.recovery.Declarations;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
@@ -28,6 +27,7 @@ class LostSwapTest {
     private final ProducerId producer = ProducerId.issue(scene.app);
     private final Router gateway = scene.gateway("gateway");
     private final SimBucket.Rule stall;
+    private final long swapped;
 
     LostSwapTest() {
         scene.change(creating("old").andThen(creating("new")).andThen(pointing("old")));
@@ -36,7 +36,8 @@ class LostSwapTest {
         stall = scene.cluster
                 .bucket()
                 .refuse(call -> call.verb() == SimBucket.Verb.PUT && call.key().startsWith(Archive.PREFIX));
-        scene.change(pointing("new"));
+        swapped = scene.commit(pointing("new"));
+        scene.world.runFor(Duration.ofMillis(100));
     }
 
     private CompletableFuture<List<Ack>> append(Router router, long sequence, List<Write> writes) {
@@ -55,15 +56,19 @@ class LostSwapTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-532", failsWith = "or the same one with other content")
     void soIsOneThatWasFirstSentWhileTheMetadataWasDown() {
         List<Write> writes = scene.writes(SHOP, 8);
+        stopMetadata();
+        var _ = gateway.appendNumbered(producer, 2, writes, Duration.ofSeconds(20));
+        scene.world.runFor(Duration.ofSeconds(30));
+
+        recoverAndResend(writes);
+    }
+
+    private void stopMetadata() {
         scene.cluster
                 .names(Role.METADATA)
                 .forEach(name -> scene.cluster.node(name).kill());
-        scene.world.await(append(gateway, 2, writes));
-
-        recoverAndResend(writes);
     }
 
     private void recoverAndResend(List<Write> writes) {
@@ -83,6 +88,17 @@ class LostSwapTest {
     }
 
     @Test
+    void aSwapThatTheMetadataLeftUnansweredHoldsOnlyItsNamesAndOnlyUntilThatIsBack() {
+        stopMetadata();
+        scene.world.runFor(Duration.ofSeconds(30));
+        assertThat(scene.world.await(append(gateway, 2, scene.writes("old", 8))))
+                .hasSize(8);
+
+        scene.cluster.names(Role.METADATA).forEach(scene.cluster::reboot);
+        assertThat(scene.world.await(append(gateway, 3, scene.writes(SHOP, 8)))).hasSize(8);
+    }
+
+    @Test
     void writesThroughTheAliasGoOnWithADebtAndOthersAtOnce() {
         scene.world.await(append(gateway, 2, scene.writes("old", 8)));
         assertThat(ArchiveState.isInDebt(scene.cluster.state())).isFalse();
@@ -92,10 +108,9 @@ class LostSwapTest {
     }
 
     @Test
-    void writesThroughTheAliasGoOnWithoutTheMetadata() {
-        scene.cluster
-                .names(Role.METADATA)
-                .forEach(name -> scene.cluster.node(name).kill());
+    void writesThroughTheAliasGoOnWithoutTheMetadataOnceTheSwapIsAnswered() {
+        scene.release(swapped);
+        stopMetadata();
 
         assertThat(scene.world.await(append(gateway, 2, scene.writes(SHOP, 8)))).hasSize(8);
     }

@@ -116,7 +116,6 @@ class SlowNodesTest {
 
     /** Connections are accepted in their order, so a request that is sent as the node wakes is read behind those of its pause. */
     @Test
-    @KnownBug(id = "hang-208", failsWith = "the wait for the refusal")
     void anAppendBehindTheBacklogOfAPauseIsRefusedInTime() {
         JobScene scene = new JobScene(1, Duration.ofHours(1));
         SimNode node = scene.cluster.node("indexer-1");

@@ -46,6 +46,7 @@ public final class Cpu {
     private long freeAtNs;
     private long turnEndsNs;
     private long busyNs;
+    private long idleAtNs;
 
     Cpu(World world) {
         this.world = world;
@@ -58,6 +59,10 @@ public final class Cpu {
     /** The cost of all work so far. */
     public long busyNs() {
         return busyNs;
+    }
+
+    long idleAtNs() {
+        return idleAtNs;
     }
 
     /** Keeps the loop from other work, as a long task, a blocking call or another process on its core would. */
@@ -77,6 +82,9 @@ public final class Cpu {
     /** Runs the work at once if the loop is free, and otherwise in the turn of its {@code source}. */
     void submit(String source, Runnable work) {
         if (turns.isEmpty() && freeAtNs <= world.nowNs()) {
+            if (freeAtNs < world.nowNs()) {
+                idleAtNs = world.nowNs();
+            }
             perform(work);
             return;
         }

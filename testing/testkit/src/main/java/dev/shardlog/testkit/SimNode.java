@@ -114,6 +114,12 @@ public final class SimNode implements Loop {
         return awake.nowNs();
     }
 
+    /** It has no sockets, so this is when it last had nothing to do. */
+    @Override
+    public long caughtUpNs() {
+        return originNs + cpu.idleAtNs();
+    }
+
     @Override
     public Timings timings() {
         return world.timings();

@@ -4,7 +4,9 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -14,7 +16,7 @@ import java.util.function.BooleanSupplier;
 public final class Arrivals {
     static final Duration TICK = Duration.ofMillis(25);
 
-    /** A stall leaves connections queued, and accepting and reading those takes many turns of the loop. */
+    /** Reading the connections that a stall has left takes many turns of the loop, even once they are accepted. */
     private static final Duration MEMORY = Duration.ofMillis(500);
 
     /** A request that did arrive after a long stall must still have time to be written. */
@@ -36,11 +38,15 @@ public final class Arrivals {
     /** The reading before those. */
     private Reading before;
 
-    /** @param version of the metadata that the node had before it */
-    private record Stall(long lengthNs, long version, long endedAwakeNs) {}
+    /**
+     * It lasts until the loop has accepted the connections that were queued in it.
+     *
+     * @param version of the metadata that the node had before it
+     */
+    private record Stall(long beganNs, long wokeNs, long lengthNs, long version, long endedAwakeNs) {}
 
     /** They are forgotten only as the loop runs, so that one stall does not hide the one before. */
-    private final Deque<Stall> stalls = new ArrayDeque<>();
+    private final List<Stall> stalls = new ArrayList<>();
 
     private long longStalls;
 
@@ -76,8 +82,11 @@ public final class Arrivals {
     private void look() {
         long nowNs = loop.nowNs();
         if (nowNs - lookedNs >= LEAST_STALL.toNanos()) {
-            stalls.addLast(new Stall(nowNs - lookedNs, version, loop.awakeNs()));
+            stalls.addLast(new Stall(lookedNs, nowNs, nowNs - lookedNs, version, loop.awakeNs()));
         }
+        stalls.replaceAll(stall -> loop.caughtUpNs() - stall.wokeNs() >= 0
+                ? stall
+                : new Stall(stall.beganNs(), stall.wokeNs(), nowNs - stall.beganNs(), stall.version(), loop.awakeNs()));
         if (nowNs - lookedNs >= LONG_STALL.toNanos()) {
             longStalls++;
             loop.after(Arrival.afterNextRead(loop), () -> stallsReadAfter++);
@@ -96,7 +105,7 @@ public final class Arrivals {
         long longestNs = stalls.stream().mapToLong(Stall::lengthNs).max().orElse(0);
         long stallsBefore = longStalls;
         return new Arrival(
-                estimateNs(),
+                estimateNs(longestNs),
                 lookedNs - longestNs,
                 dating,
                 !stalls.isEmpty(),
@@ -112,7 +121,8 @@ public final class Arrivals {
     }
 
     /** Now, less the time that the loop has lately lost. */
-    private long estimateNs() {
-        return loop.nowNs() - Math.clamp(loop.pausedNs() - before.pausedNs(), 0, LONGEST.toNanos());
+    private long estimateNs(long longestStallNs) {
+        long lostNs = Math.max(loop.pausedNs() - before.pausedNs(), longestStallNs);
+        return loop.nowNs() - Math.min(lostNs, LONGEST.toNanos());
     }
 }

@@ -25,6 +25,11 @@ record SkewedLoop(Loop real, LongSupplier skewMillis) implements Loop {
     }
 
     @Override
+    public long caughtUpNs() {
+        return real.caughtUpNs();
+    }
+
+    @Override
     public Timings timings() {
         return real.timings();
     }
