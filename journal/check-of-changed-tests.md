@@ -18,5 +18,5 @@ The guess was that a file waits to settle before it is rewritten. That was wrong
 In seed 1 they lay in the journal's next file. The journal takes a dead file for that once its open one is half full, and does not clear it. The writes had stopped, so nothing overwrote it.
 `Rot.soundBlocks` scans raw bytes, and finds such blocks. The other four seeds were not traced.
 
-The broker is unchanged: the space is reused as the manual says, and no promise covers erasing. Clearing each reused file would write the journal twice.
-Later changes reordered the events, and all 24 seeds pass at 45c3ba0d. **Another such change can fail the test again.** A sound replacement has to tell a reused file's old bytes from blocks that the broker still holds.
+Clearing each reused file would write the journal twice. So a journal that has had no write for 5 s now closes a reused file, which cuts off its old bytes, and frees a reused successor.
+`HousekeepingTest.deadBlocksLeaveTheJournalsNextFileOnceWritesStop` fails without that, and `BrokerRetentionTest` is unchanged.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.broker.store.StorageTuning;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.TestAppender;
 import java.util.Arrays;
@@ -74,6 +75,19 @@ class HousekeepingTest {
         }
 
         scene.runMillis(15_000);
+        scene.assertHolds("A", kept, 1);
+    }
+
+    @Test
+    void deadBlocksLeaveTheJournalsNextFileOnceWritesStop() {
+        makeSpare();
+        scene.runMillis(600);
+        scene.registry.trim(DOOMED);
+        scene.runMillis(300);
+        TestAppender kept = scene.written(SEGMENT, 1, SMALL.fileBytes() * 3 / 4);
+
+        scene.runMillis(8000);
+        assertThat(Rot.soundBlocks(disk)).extracting(Rot.Key::segment).containsOnly(SEGMENT);
         scene.assertHolds("A", kept, 1);
     }
 

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class Journal {
     private long queuedBytes;
     private boolean busy;
     private long commits;
+    private long committedNs;
 
     Journal(Loop loop, Disk disk, ExtentIndex catalog, Space space, StorageTuning tuning) {
         this.loop = loop;
@@ -142,6 +144,7 @@ final class Journal {
                         }
                     }
                     commits++;
+                    committedNs = loop.nowNs();
                     file.framesEnd = next;
                     space.grow(file, Math.max(file.sizeBytes, next));
                     if (successor == null && next >= tuning.fileBytes() / 2) {
@@ -231,10 +234,22 @@ final class Journal {
         return Optional.of(new Opened(id, handle, handle.size()));
     }
 
+    /** Without further writes, nothing would overwrite the dead blocks in a reused file, or in its successor. */
+    private boolean idlesOverOldBytes(DataFile file) {
+        return loop.hasElapsed(committedNs, tuning.settle())
+                && (file.sizeBytes > file.framesEnd
+                        || (successor != null
+                                && successor.state() == Future.State.SUCCESS
+                                && successor.resultNow().sizeBytes() > FileFrames.FIRST_AT));
+    }
+
     private void closeIfDue(Current closing) {
         DataFile file = closing.file();
         boolean holdsSpace = loop.hasElapsed(file.bornNs, tuning.settle())
-                && (file.isWasteful() || file.extents.isEmpty() || file.sizeBytes > 2L * file.framesEnd);
+                && (file.isWasteful()
+                        || file.extents.isEmpty()
+                        || file.sizeBytes > 2L * file.framesEnd
+                        || idlesOverOldBytes(file));
         if (file.framesEnd < tuning.fileBytes() && file.isSound() && !holdsSpace) {
             return;
         }
