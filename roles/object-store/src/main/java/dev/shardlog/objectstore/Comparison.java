@@ -24,8 +24,15 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
      * @param files how many nodes have a file of the newest entry, and not only the entry
      * @param witnesses how many holders have no object of the key and lack the newest entry, with a horizon that says that this is right
      * @param vouchers how many nodes have the newest entry and are caught up
+     * @param kept an older object that a holder has kept although its horizon has passed the newest, which was therefore on one disk then
      */
-    record Row(KeyVersion newest, Map<Integer, KeyVersion> byNode, long files, long witnesses, long vouchers) {
+    record Row(
+            KeyVersion newest,
+            Map<Integer, KeyVersion> byNode,
+            long files,
+            long witnesses,
+            long vouchers,
+            @Nullable KeyVersion kept) {
         /**
          * Whether an old disk, or a node that was left out, has brought back an object whose tombstone is gone. Only a node
          * that has compared itself, or whose inventory is complete, has a horizon. So a file that vanished makes no witness.
@@ -70,6 +77,7 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
                     .count();
             long witnesses = 0;
             long vouchers = 0;
+            KeyVersion kept = null;
             for (Map.Entry<Integer, Page> answer : pages.entrySet()) {
                 KeyVersion held = byNode.get(answer.getKey());
                 Standing standing = answer.getValue().standing();
@@ -77,9 +85,11 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
                     vouchers += standing.caughtUp() ? 1 : 0;
                 } else if ((held == null || !held.live()) && peers.holds(answer.getKey(), newest.key())) {
                     witnesses += standing.horizon() >= newest.version() ? 1 : 0;
+                } else if (held != null && held.live() && newest.live() && standing.horizon() >= newest.version()) {
+                    kept = held;
                 }
             }
-            rows.add(new Row(newest, byNode, files, witnesses, vouchers));
+            rows.add(new Row(newest, byNode, files, witnesses, vouchers, kept));
         }
         return new Comparison(rows, reach);
     }

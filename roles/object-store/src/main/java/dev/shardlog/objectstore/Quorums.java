@@ -1,6 +1,7 @@
 package dev.shardlog.objectstore;
 
 import static dev.shardlog.objectstore.StoreMessages.NOBODY;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -248,12 +249,29 @@ final class Quorums {
                         int lone = without == NOBODY ? loneHolder(rows) : NOBODY;
                         return lone == NOBODY
                                 ? failedFuture(failure)
-                                : read(read, lone).exceptionally(again -> {
+                                : read(read, lone).exceptionallyCompose(again -> {
                                     var _ = Failure.of(again);
-                                    throw failure;
+                                    if (read.needsContents() || rows.stream().noneMatch(this::isUndecided)) {
+                                        throw failure;
+                                    }
+                                    return listUndecided(rows).thenApply(live -> new Found(live, found.resumeAfter()));
                                 });
                     });
         });
+    }
+
+    /** Whether only the node that has not answered can say which of two objects the key has. */
+    private boolean isUndecided(Comparison.Row row) {
+        return row.kept() != null && row.copies() < peers.quorum();
+    }
+
+    /** Such a key is listed with its older object, since a confirmed delete of that would have come before the horizon. */
+    private CompletableFuture<List<KeyVersion>> listUndecided(List<Comparison.Row> rows) {
+        return settle(rows.stream().filter(row -> !isUndecided(row)).toList(), false)
+                .thenApply(others -> rows.stream()
+                        .map(row -> isUndecided(row) ? requireNonNull(row.kept()) : row.newest())
+                        .filter(KeyVersion::live)
+                        .toList());
     }
 
     /** The node that alone has the oldest such entry, since a new one is on its way to the others. */

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.bucket.Holders;
 import dev.shardlog.objectstore.StoreMessages.StoreScan;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -113,7 +112,6 @@ class AbsenceTest {
     }
 
     @Test
-    @KnownBug(id = "hang-25", failsWith = "a listing with one node dead")
     void listingsGoOnWhenANodeDiesJustAsAnotherReturnsWithAnUnacknowledgedPut() {
         Wires.Rule cutOff = cutOffNodeTwoWithAPutThatOnlyItHas();
         store.hosts[1].kill();
@@ -122,6 +120,15 @@ class AbsenceTest {
         var listing = store.list(0, "");
         world.runFor(Duration.ofSeconds(30));
         assertThat(listing).as("a listing with one node dead").isCompleted();
+        assertThat(listing.join().entries()).extracting(KeyVersion::key).containsExactly("a", "b0", "b1", "b2");
+
+        var undecided = store.get(0, "a");
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(undecided).as("the dead node may have shown either object").isCompletedExceptionally();
+        world.await(store.delete(0, List.of("a")));
+        assertThat(world.await(store.list(2, "")).entries())
+                .extracting(KeyVersion::key)
+                .containsExactly("b0", "b1", "b2");
     }
 
     /** One that restarts behind such a link never catches up. */
