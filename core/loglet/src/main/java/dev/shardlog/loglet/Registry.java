@@ -73,6 +73,11 @@ public interface Registry {
         return false;
     }
 
+    /** Whether an operator has accepted that the backend's present storage never had all of this segment. */
+    default boolean isLossAccepted(SegmentId segment) {
+        return false;
+    }
+
     /** How long an ended segment lives even if no reader needs it. A hint for how to store it, and no promise. */
     Duration retention();
 

@@ -27,7 +27,6 @@ import dev.shardlog.objectlog.catalog.CopyAudit;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.recovery.Declarations;
 import dev.shardlog.runtime.Done;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.lang.reflect.Proxy;
@@ -285,7 +284,6 @@ class BucketMoveTest {
     }
 
     @Test
-    @KnownBug(id = "hang-244", failsWith = "it has left the brokers")
     void aReadOfAnAcceptedLossKeepsNothingOnTheBrokers() {
         packAWrite();
         old.keys(Keys.PACKS).forEach(old::lose);
@@ -300,6 +298,35 @@ class BucketMoveTest {
         scene.world.await(scene.clients.commit(SettingsCommand.Configure.retainingOnBrokers(1)));
 
         scene.until("it has left the brokers", () -> scene.shard(0).chain().isArchived(later));
+    }
+
+    @Test
+    void aLossInTheNewBucketStillCountsAfterAnotherWasAccepted() {
+        packAWrite();
+        old.keys(Keys.PACKS).forEach(old::lose);
+        scene.world.await(moveTo(fresh, true));
+        restartOnTheNewBucket();
+        scene.switchTo(OBJECTS);
+        scene.call(0).await();
+        SegmentId later = scene.open(0).id();
+        scene.switchTo(BROKERS);
+        scene.runMillis(120_000);
+        fresh.keys(Keys.PACKS).forEach(fresh::lose);
+        restartOnTheNewBucket();
+        operator.node().detach(Clients.readerOn(operator).read(0, 1, 1 << 16, Duration.ZERO, false));
+        scene.runMillis(20_000);
+        assertThat(scene.cluster.names(Role.OBJECT_LOG))
+                .flatMap(service -> scene.cluster.condition(service).problems())
+                .anyMatch(problem -> problem.contains("unfit") && problem.contains("segment " + later));
+    }
+
+    @Test
+    void aStrangersBucketIsRefusedAfterAMoveToo() {
+        scene.call(0).await();
+        scene.world.await(moveTo(fresh));
+        List.copyOf(old.keys("")).forEach(old::lose);
+        scene.world.await(BucketLabel.store(old.view(operator.node()), "of-a-stranger"));
+        assertThatThrownBy(() -> scene.world.await(move(fresh, old, true))).hasMessageContaining("another cluster");
     }
 
     @Test
@@ -326,7 +353,6 @@ class BucketMoveTest {
     }
 
     @Test
-    @KnownBug(id = "hang-435", failsWith = "another cluster")
     void theClusterCanGoBackFromABucketThatHasLostItsMarksToo() {
         scene.call(0).await();
         scene.world.await(moveTo(fresh));

@@ -44,8 +44,8 @@ public final class CopyAudit {
         needed.forEach(segment -> segments.put(segment.id(), segment));
     }
 
-    /** Names those of the segments that the copy does not hold whole. */
-    public static CompletableFuture<List<String>> run(
+    /** Gives those of the segments that the copy does not hold whole, each with words for what it lacks. */
+    public static CompletableFuture<Map<SegmentId, String>> run(
             Loop loop, Bucket copy, Registry registry, List<Registry.Linked> needed) {
         CopyAudit audit = new CopyAudit(loop, copy, registry, needed);
         return audit.readTables(Keys.PACKS)
@@ -101,8 +101,8 @@ public final class CopyAudit {
         return segment.placement().holders().getFirst().incarnation();
     }
 
-    private CompletableFuture<List<String>> judge(Map<SegmentId, Long> vouched) {
-        List<String> lacking = new ArrayList<>();
+    private CompletableFuture<Map<SegmentId, String>> judge(Map<SegmentId, Long> vouched) {
+        Map<SegmentId, String> lacking = new TreeMap<>();
         Map<Long, List<Span>> open = new TreeMap<>();
         segments.forEach((id, segment) -> {
             long incarnation = incarnationOf(segment);
@@ -113,7 +113,7 @@ public final class CopyAudit {
                             vouched.getOrDefault(id, 0L),
                             Watermark.decode(registry.note(incarnation)).tail(id, Stream.empty()));
             if (copied < least) {
-                lacking.add(registry.describe(id, copied, least));
+                lacking.put(id, registry.describe(id, copied, least));
             } else if (copied > 0 && segment.fate() instanceof Fate.Open) {
                 open.computeIfAbsent(incarnation, first -> new ArrayList<>()).add(new Span(id, 0, copied));
             }

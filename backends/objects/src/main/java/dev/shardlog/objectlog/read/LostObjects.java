@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What readers and sealers have asked for in vain, for health to show. The service asks again by itself: a request that
- * fails twice is a loss, until it succeeds or its segment is dead.
+ * fails twice is a loss, until it succeeds or its segment is dead. What an earlier bucket has lost says nothing
+ * against this one, and is left out.
  */
 public final class LostObjects {
     private static final Logger LOG = LoggerFactory.getLogger(LostObjects.class);
@@ -40,7 +41,7 @@ public final class LostObjects {
     }
 
     public void note(SegmentId segment, Supplier<CompletableFuture<?>> request) {
-        if (failed.size() < MAX_SEGMENTS) {
+        if (failed.size() < MAX_SEGMENTS && !registry.isLossAccepted(segment)) {
             failed.putIfAbsent(segment, request);
         }
     }

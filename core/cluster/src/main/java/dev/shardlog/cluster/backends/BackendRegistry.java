@@ -139,6 +139,11 @@ public final class BackendRegistry implements Registry {
     }
 
     @Override
+    public boolean isLossAccepted(SegmentId segment) {
+        return AcceptedLosses.include(metadata.state(), backend, segment);
+    }
+
+    @Override
     public Duration retention() {
         return Duration.ofMillis(metadata.state().settings().retentionMillis());
     }

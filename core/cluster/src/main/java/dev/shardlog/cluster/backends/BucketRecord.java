@@ -27,6 +27,7 @@ public final class BucketRecord implements Register {
 
     private static final String BACKENDS = BackendSpec.LABELS;
     private static final String FORMER = "former-buckets/";
+    private static final String FORMER_LABELS = "former-labels/";
 
     private final Metadata metadata;
     private final String key;
@@ -55,6 +56,11 @@ public final class BucketRecord implements Register {
     /** The key that says that the cluster has left the bucket at this address. It outlasts the marks in that bucket. */
     public static String formerKey(String address) {
         return FORMER + address;
+    }
+
+    /** The key that says that a bucket had a label with this id when the cluster left it. */
+    public static String formerLabelKey(String id) {
+        return FORMER_LABELS + id;
     }
 
     public static boolean wasLeft(ClusterState state, List<String> addresses) {

@@ -12,9 +12,11 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.cluster.backends.AcceptedLosses;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BucketRecord;
 import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -71,7 +73,7 @@ public final class BucketMove {
 
     /** Names the parts of these segments that a backend's new folder lacks. */
     public interface Auditor {
-        CompletableFuture<List<String>> audit(
+        CompletableFuture<Map<SegmentId, String>> audit(
                 Loop loop, Bucket folder, Registry registry, List<Registry.Linked> segments);
     }
 
@@ -101,6 +103,8 @@ public final class BucketMove {
     private final Formats formats;
     private final boolean acceptsLoss;
     private final BucketCopy copy;
+    /** As of the last audit. */
+    private final Map<String, Set<SegmentId>> lackingByBackend = new TreeMap<>();
 
     /** @param acceptsLoss whether to finish although part of the log cannot be found */
     public BucketMove(
@@ -129,12 +133,14 @@ public final class BucketMove {
                                 .thenCompose(this::move));
     }
 
-    /** A move copies every label, so a bucket that this cluster has used shares one with its present bucket, unless that has lost them. */
+    /** A bucket that this cluster has used has a label that the metadata remembers, or that a move has copied to or from the present one. */
     private CompletableFuture<?> requireNoStranger(List<Label> labels) {
         return retry(() -> storedLabels(target, labels)
                         .thenCombine(
                                 storedLabels(source, labels),
-                                (theirs, ours) -> theirs.isEmpty() || !Collections.disjoint(theirs, ours)))
+                                (theirs, ours) -> theirs.isEmpty()
+                                        || theirs.stream().anyMatch(this::wasOurs)
+                                        || !Collections.disjoint(theirs, ours)))
                 .thenCompose(known -> known
                         ? CompletableFuture.completedFuture(true)
                         : new MoveMarks(loop, target.of(null)).wasLeftFor(new MoveMarks(loop, source.of(null))))
@@ -144,6 +150,12 @@ public final class BucketMove {
                                 "nothing was moved, because another cluster with this one's id has used the new bucket");
                     }
                 });
+    }
+
+    private boolean wasOurs(String label) {
+        return metadata.state()
+                .values()
+                .containsKey(BucketRecord.formerLabelKey(label.substring(BucketLabel.PREFIX.length())));
     }
 
     private static CompletableFuture<List<String>> storedLabels(Folders bucket, List<Label> labels) {
@@ -217,7 +229,11 @@ public final class BucketMove {
                                         loop,
                                         target.of(backend),
                                         new BackendRegistry(metadata, backend),
-                                        segmentsOn(backend)))
+                                        segmentsOn(backend))
+                                .thenApply(lacking -> {
+                                    lackingByBackend.put(backend, lacking.keySet());
+                                    return List.copyOf(lacking.values());
+                                }))
                         .toList())
                 .thenApply(lacking -> lacking.stream().flatMap(List::stream).toList());
     }
@@ -299,6 +315,9 @@ public final class BucketMove {
         String id = HexFormat.of().toHexDigits(loop.random().nextLong());
         Map<String, byte[]> writes = idsOf(labels, label -> id);
         if (!isOneBucket) {
+            labels.forEach(label -> writes.put(BucketRecord.formerLabelKey(label.id()), new byte[0]));
+            lackingByBackend.forEach(
+                    (backend, lacking) -> writes.put(AcceptedLosses.keyOf(backend), AcceptedLosses.encode(lacking)));
             source.addresses().forEach(address -> writes.put(BucketRecord.formerKey(address), new byte[0]));
         }
         List<String> removals =

@@ -1,0 +1,39 @@
+package dev.shardlog.cluster.backends;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.loglet.SegmentId;
+import java.nio.ByteBuffer;
+import java.util.Set;
+
+/**
+ * The segments of a backend that its last move to another bucket could not bring whole. Each move replaces the list.
+ *
+ * <pre>
+ * | shard: 4 | epoch: 4 | number: 4 | ...
+ * </pre>
+ */
+public final class AcceptedLosses {
+    private AcceptedLosses() {}
+
+    public static String keyOf(String backend) {
+        return "accepted-losses/" + backend;
+    }
+
+    public static byte[] encode(Set<SegmentId> segments) {
+        ByteBuffer ids = ByteBuffer.allocate(3 * Integer.BYTES * segments.size());
+        segments.forEach(id -> ids.putInt(id.shard()).putInt(id.epoch()).putInt(id.number()));
+        return ids.array();
+    }
+
+    static boolean include(ClusterState state, String backend, SegmentId segment) {
+        Stored stored = state.values().get(keyOf(backend));
+        ByteBuffer ids = ByteBuffer.wrap(stored == null ? new byte[0] : stored.bytes());
+        while (ids.hasRemaining()) {
+            if (new SegmentId(ids.getInt(), ids.getInt(), ids.getInt()).equals(segment)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
