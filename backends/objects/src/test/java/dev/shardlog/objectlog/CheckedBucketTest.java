@@ -104,6 +104,27 @@ class CheckedBucketTest {
                         ObjectLog.TRIAL_PERIOD));
     }
 
+    @Test
+    void noUserTakesTheStoresRefusalForAFaultOfItsOwnRequest() {
+        Bucket bucket = start("one", right);
+        putData(bucket, 1);
+        right.refuse(call -> {
+            if (call.key().startsWith("log/")) {
+                throw Failure.invalid("a proxy answered 404");
+            }
+            return false;
+        });
+        for (CompletableFuture<?> call : List.of(
+                bucket.get("log/0"),
+                bucket.get("log/0", 0, 1),
+                bucket.put("log/1", new byte[1]),
+                bucket.list("log/", ""),
+                bucket.delete(List.of("log/0")))) {
+            Failure failure = world.await(call.handle((answer, error) -> Failure.of(error)));
+            assertThat(failure).hasMessageContaining("404").matches(Failure::isTransient);
+        }
+    }
+
     private void stop(String name) {
         requireNonNull(running.remove(name)).kill();
     }

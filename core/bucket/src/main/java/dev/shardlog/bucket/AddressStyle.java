@@ -46,7 +46,7 @@ final class AddressStyle implements AutoCloseable {
             return request.apply(known == null ? pathStyle : known);
         }
         return request.apply(pathStyle)
-                .exceptionallyCompose(error -> S3Errors.isFinal(S3Errors.unwrap(error))
+                .exceptionallyCompose(error -> S3Errors.mayBlameAddress(S3Errors.unwrap(error))
                         ? choose(other, caller)
                                 .thenCompose(changed -> failedFuture(
                                         changed

@@ -211,11 +211,19 @@ public final class CheckedBucket implements Bucket {
     }
 
     private <T> CompletableFuture<T> ifProved(Supplier<CompletableFuture<T>> call) {
-        return switch (standing) {
-            case PROVED -> endpoints.isAnyUsed() ? call.get() : failedFuture(unusable("no endpoint shows its label"));
+        CompletableFuture<T> answer = switch (standing) {
+            case PROVED ->
+                endpoints.isAnyUsed()
+                        ? Done.now().thenCompose(now -> call.get())
+                        : failedFuture(unusable("no endpoint shows its label"));
             case UNKNOWN -> orRetryLater(look).thenCompose(found -> call.get());
             case REFUSED -> failedFuture(unusable(fault));
         };
+        // A proxy's stray 404 would otherwise fail a job, or reach a client as a fault of its request.
+        return answer.exceptionally(error -> {
+            Failure failure = Failure.of(error);
+            throw failure.kind() == Failure.Kind.INVALID ? Failure.unknown(failure.getMessage()) : failure;
+        });
     }
 
     /** An operator can put the bucket right, so no caller may take its state for final. */

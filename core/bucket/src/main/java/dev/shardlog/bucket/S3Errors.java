@@ -37,6 +37,11 @@ final class S3Errors {
         return !classify("", error).isTransient();
     }
 
+    /** Whether the store may want the bucket named in another way. */
+    static boolean mayBlameAddress(Throwable error) {
+        return isFinal(error) || (error instanceof S3Exception refusal && refusal.statusCode() == 307);
+    }
+
     /** Whether the store is there, lets the caller in and is not busy, so that a request of another form may do better. */
     static boolean blamesRequest(Throwable error) {
         return error instanceof S3Exception refusal
@@ -69,11 +74,22 @@ final class S3Errors {
         Kind kind = switch (code) {
             // Ceph refuses a put over its quota with 403, and MinIO with 400. Cleanup may end either.
             case "SlowDown", "QuotaExceeded", "XMinioAdminBucketQuotaExceeded" -> Kind.OVERLOADED;
-            case "EntityTooLarge" -> Kind.TOO_LARGE;
-            case "RequestTimeout", "RequestTimeTooSkewed", "ExpiredToken", "BadDigest", "OperationAborted" ->
+            case "KMS.ThrottlingException", "ThrottlingException", "Throttling", "RequestLimitExceeded" ->
+                Kind.OVERLOADED;
+            case "KMS.KMSInternalException", "KMS.DependencyTimeoutException", "KMS.KeyUnavailableException" ->
                 Kind.RETRYABLE;
+            case "EntityTooLarge" -> Kind.TOO_LARGE;
+            case "RequestTimeout",
+                    "RequestTimeTooSkewed",
+                    "ExpiredToken",
+                    "TokenRefreshRequired",
+                    "IncompleteBody",
+                    "BadDigest",
+                    "OperationAborted" -> Kind.RETRYABLE;
             default ->
                 switch (status) {
+                    case 307 -> Kind.RETRYABLE;
+                    case 408 -> Kind.UNKNOWN;
                     case 401, 403 -> Kind.DENIED;
                     case 413 -> Kind.TOO_LARGE;
                     case 429, 507 -> Kind.OVERLOADED;

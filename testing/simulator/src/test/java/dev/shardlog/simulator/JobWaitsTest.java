@@ -10,7 +10,6 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.query.messages.ReplayMessages;
 import dev.shardlog.reader.Fetch;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -18,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A job waits for a bucket that errs and for replicas that lag, and neither fails nor repeats its writes. */
@@ -29,9 +30,8 @@ class JobWaitsTest {
         restoreDespiteOne(Failure.unknown("the bucket answered 500"));
     }
 
-    /** The S3 client makes a failure of this kind of a bare 404 or 408, or a 307. */
+    /** The S3 client makes a failure of this kind of a bare 404. */
     @Test
-    @KnownBug(id = "hang-340", failsWith = "a proxy answered 404")
     void aRestoreOutlastsOneRefusalOfTheBucket() {
         restoreDespiteOne(Failure.invalid("a proxy answered 404"));
     }
@@ -61,24 +61,30 @@ class JobWaitsTest {
 
     @Test
     void aReindexLogsAWriteOnceThatTakesHalfAMinuteToApply() {
-        reindexWithReplicasBehindFor(Duration.ofSeconds(30));
+        reindexWithReplicasBehindFor(Duration.ofSeconds(30), List.of("lamp"));
     }
 
     @Test
-    @KnownBug(id = "hang-341", failsWith = "copies of the write in the log")
     void aReindexLogsAWriteOnceThatTakesMinutesToApply() {
-        reindexWithReplicasBehindFor(Duration.ofSeconds(150));
+        reindexWithReplicasBehindFor(Duration.ofSeconds(150), List.of("lamp"));
+    }
+
+    @Test
+    void aReindexLogsABatchOverSeveralShardsOnceThatTakesMinutesToApply() {
+        reindexWithReplicasBehindFor(
+                Duration.ofSeconds(150),
+                IntStream.range(0, 30).mapToObj(number -> "lamp-" + number).toList());
     }
 
     /** Indexing takes no simulated time, so the replicas are kept from reading the log instead. */
-    private void reindexWithReplicasBehindFor(Duration lag) {
+    private void reindexWithReplicasBehindFor(Duration lag, List<String> ids) {
         scene.ask("PUT /v1", "{'aliases':{'shop':{}}}");
         scene.ask("PUT /v2", "");
         Wires.Rule copying = scene.world.wires().hold(message -> message.request() instanceof ReplayMessages.Read);
         CompletableFuture<Http.Answer> started = new CompletableFuture<>();
         scene.http.sendTo("writer-1", "PUT /_log/jobs/v2", "{\"reindex\":\"shop\"}", null, started::complete);
         assertThat(scene.world.await(started).status()).isEqualTo(200);
-        scene.ask("PUT /shop/_doc/lamp", "{'stock':9}");
+        ids.forEach(id -> scene.ask("PUT /shop/_doc/" + id, "{'stock':9}"));
         List<String> indexers = scene.cluster.names(Role.INDEXER);
         Wires.Rule behind = scene.world
                 .wires()
@@ -87,21 +93,23 @@ class JobWaitsTest {
 
         scene.world.runFor(lag);
         assertThat(scene.job("v2").get("state").asString()).isEqualTo("following");
-        assertThat(copiesLogged()).isPositive();
+        ids.forEach(id -> assertThat(copiesLogged(id)).isPositive());
         behind.lift();
         scene.awaitDone("v2");
 
-        assertThat(scene.found("v2")).isEqualTo(Map.of("lamp", 9L));
-        assertThat(copiesLogged()).as("copies of the write in the log").isEqualTo(1);
+        assertThat(scene.found("v2")).isEqualTo(ids.stream().collect(Collectors.toMap(id -> id, id -> 9L)));
+        ids.forEach(id -> assertThat(copiesLogged(id))
+                .as("copies of the write in the log")
+                .isEqualTo(1));
     }
 
-    private long copiesLogged() {
-        int shard = Write.shardOf("v2", "lamp", scene.cluster.state().shards().size());
+    private long copiesLogged(String id) {
+        int shard = Write.shardOf("v2", id, scene.cluster.state().shards().size());
         return scene.ask("GET /_log/shards/" + shard + "/records", "")
                 .get("records")
                 .valueStream()
                 .filter(logged -> logged.path("index").asString().equals("v2")
-                        && logged.path("id").asString().equals("lamp"))
+                        && logged.path("id").asString().equals(id))
                 .count();
     }
 }

@@ -187,6 +187,11 @@ public final class DocumentClient {
         return outcomes(acks, OutcomeFinder.PATIENCE, WantedSources.NONE);
     }
 
+    /** As {@link #outcomes}, but it fails transiently while one of the writes is not known to be applied. */
+    public CompletableFuture<List<Outcome>> outcomesIfApplied(List<Ack> acks) {
+        return access.begin().thenCompose(ready -> outcomes.findIfApplied(acks));
+    }
+
     /** About the most that {@link #outcomes} brings of sources and reasons. */
     public long mostDetailBytes() {
         return outcomes.detailBytes;

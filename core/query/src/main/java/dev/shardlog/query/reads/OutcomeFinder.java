@@ -46,8 +46,22 @@ final class OutcomeFinder {
     /** One outcome for each ack. It never fails: what no replica has told in time is {@link Outcome#FORGOTTEN}. */
     CompletableFuture<List<Outcome>> find(List<Ack> acks, Duration patience, WantedSources sources) {
         Outcome[] outcomes = new Outcome[acks.size()];
+        return access.loop
+                .within(patience, "applying", fill(outcomes, acks, patience, sources))
+                .exceptionally(error -> unanswered(error, Done.DONE))
+                .thenApply(done -> List.of(outcomes));
+    }
+
+    /** It fails transiently unless a replica soon has applied them, so {@link Outcome#FORGOTTEN} never means "not yet". */
+    CompletableFuture<List<Outcome>> findIfApplied(List<Ack> acks) {
+        Outcome[] outcomes = new Outcome[acks.size()];
+        return fill(outcomes, acks, ReplicaSelector.PATIENCE, WantedSources.NONE)
+                .thenApply(done -> List.of(outcomes));
+    }
+
+    private CompletableFuture<Done> fill(Outcome[] outcomes, List<Ack> acks, Duration patience, WantedSources sources) {
         Arrays.fill(outcomes, Outcome.FORGOTTEN);
-        CompletableFuture<Done> asked = following(
+        return following(
                 acks,
                 IntStream.range(0, acks.size()).boxed().toList(),
                 sources,
@@ -55,10 +69,6 @@ final class OutcomeFinder {
                 question -> replicas.any(question.replicas, again -> question.request)
                         .thenCompose(answer ->
                                 question.take(answer, outcomes) ? Done.now() : askEach(question, outcomes, 0)));
-        return access.loop
-                .within(patience, "applying", asked)
-                .exceptionally(error -> unanswered(error, Done.DONE))
-                .thenApply(done -> List.of(outcomes));
     }
 
     /** Completes once some replica of each shard has applied these writes. */

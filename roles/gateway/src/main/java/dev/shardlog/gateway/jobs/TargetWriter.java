@@ -42,7 +42,7 @@ final class TargetWriter {
         return writes.isEmpty()
                 ? Done.now()
                 : run.persist(() -> log(writes)
-                        .thenCompose(acks -> around.documents().outcomes(acks))
+                        .thenCompose(acks -> new BatchOutcomes(run, acks).collect())
                         .thenApply(outcomes -> requireApplied(writes, outcomes)));
     }
 
