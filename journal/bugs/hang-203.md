@@ -1,13 +1,25 @@
 # hang-203: a switch to sound but slow objects does not converge
 
-**Open.** **Found by** a model, on real processes with full cores, where a switch had not settled after 90 s. Two forms are shown in the simulator, both in `SlowNodesTest`.
+**Fixed. Found by** a model, on real processes with full cores, where a switch had not settled after 90 s. Others saw a plain `switch` rolled back, and health yellow for two minutes after a fault.
 
-| How it shows | Cause | Test |
-|---|---|---|
-| The object-log service is slow, and two thirds busy. Its shards go to the brokers and back again and again, and are away for 45 s of the second minute. With the fallback excluded, no write waits over 1.2 s | `Fallback` leaves after one short stall, wherever the time was spent, and its probation grows each time | `aSwitchToABusyServiceConverges` |
-| A shard stays on a bucket whose puts take 350 ms. After one short outage it is still on the brokers two minutes later | `probeSuspect` asks for half the wait that leaving does: 275 ms against 550 | `aBucketThatWasFastEnoughToStayOnIsFastEnoughToReturnTo` |
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Shards go to the brokers and back again and again | `Fallback` left after one stall of 0.4 s, even where such stalls were usual | `Jitter` measures by how much knocks come late. Twice the second worst hiccup of the last minute is added to the limits, up to 2 s | `aSwitchToABusyServiceConverges`, `aGuardedSwitchOnFullCoresFinishesAndStays` |
+| Shards never return, and health stays yellow | A probe had half the time that a write had, on a clock that counted the writer's own pauses. One failure, however short, began the probation again | One limit, and the clock that stands still. A probe that fails is repeated until that limit | `aBucketThatWasFastEnoughToStayOnIsFastEnoughToReturnTo`, `shardsReturnSoonAfterAnOutageOnFullCores` |
+| "objects stopped answering" rolls a switch back | The guard heeded every verdict at once | If knocks were late too, it heeds one only after 2 s with no probe in time (`Suspicion`). The soak waits meanwhile | `aGuardedSwitchOnFullCoresFinishesAndStays` |
+| Writes that expired in a stalled writer roll it back | Every wait and refusal counted against the backend | `Meter` also measures how long the backend kept a shard waiting, and the guard gets only what that explains | `theGuardDoesNotBlameTheTargetForWritesThatWaitedInTheirWriter` |
+| The guard undoes a back-out under overload | Refusals that began before the order counted against its target | `EarlierOverload` leaves them out, unless the target takes under half as many writes | `theGuardDoesNotUndoABackOutUnderOverload` |
+| A repeated order changes nothing | `SwitchEndpoint` stored nothing for a paced order that was under way | It stores a step, `REPEAT`, on which writers drop their verdicts. No wave is released, and no pause ends | `aRepeatedOrderBringsBackTheShardsThatHaveFallenBack` |
 
-**Not reproduced.** A writer's own queue, which was the first suspect: with only the writer slowed, by bursts of up to 300 ms or by 300 times the usual costs, the switch held.
-The 132 s without a write in [`backlogs 54`](../readings/promises-checked-again.md), and the guard's rollbacks, were not tried.
+The tests are in `SlowNodesTest` and `CrowdedSwitchTest`. The others there show that a dead store and a slow link are still left within a second, and that the guard still trips.
 
-**The fix to try.** One limit for leaving and for returning. Raise it, up to `backendSilence`, each time that a backend which was left answers after all. Let a repeated order clear the verdict, which `SwitchEndpoint.store` now ignores.
+**Cost.** For a minute after two hiccups of a writer or of a backend's servers, a backend that really dies is left after up to 2 s, not 0.6. A bucket's own faults, a slow link and outages of over 2 s earn no such time.
+When a target's servers fall silent, the rollback comes 2 s after the fallback, or up to 6 s on full cores. A writer may report six more figures for a backend, and the metadata's log has a new step.
+
+**What failed.** One limit and nothing else: half the probes of a brownout are in time, so shards returned to one in two of six runs. A probe near the limit now passes only if few were lately over it.
+
+**Considered.** Raising the limit whenever a backend that was left answers again. A bucket that takes probes and no data would then cost a longer wait at each return.
+
+**Wrong guess.** That a writer's own queue makes it leave a backend. With only the writer slowed or starved, it never did, since its clock stands still. It does mislead the probes and the guard.
+
+**A changed test.** `theProbesOfASlowStoreDoNotPileUpBesideAnIdleShard` needs a store that shards do not return to, and used puts of 400 to 450 ms, which pinned this bug. They now take 560 to 610 ms. Its assertions are the same.

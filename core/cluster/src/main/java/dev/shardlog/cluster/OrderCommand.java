@@ -58,7 +58,9 @@ public sealed interface OrderCommand extends Command {
             RESUME,
             /** The latest wave has soaked. */
             ADVANCE,
-            ROLL_BACK
+            ROLL_BACK,
+            /** The order was given again, so its writers try the target again. */
+            REPEAT
         }
 
         @Override

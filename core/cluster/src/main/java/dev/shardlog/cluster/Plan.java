@@ -95,6 +95,11 @@ public record Plan(
         return shards(state).stream().allMatch(shard -> shard.hasArrived() || held.contains(shard.number()));
     }
 
+    /** Whether this is the same plan at a later step, and nothing else has changed. */
+    public boolean wasRepeatedSince(Plan earlier) {
+        return order == earlier.order && step > earlier.step && phase == earlier.phase && released == earlier.released;
+    }
+
     /** Whether its order named just these shards, and this target. */
     boolean moves(List<Integer> numbers, String backend) {
         return to.equals(backend) && origins.keySet().equals(Set.copyOf(numbers));

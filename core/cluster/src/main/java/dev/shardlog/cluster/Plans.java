@@ -151,12 +151,13 @@ final class Plans {
         Plan plan = draft.before
                 .plan(command.order())
                 .orElseThrow(() -> Failure.conflict("a later order has replaced order " + command.order()));
-        Plan.Phase wanted = switch (command.turn()) {
-            case PAUSE -> Plan.Phase.PAUSED;
-            case RESUME, ADVANCE -> Plan.Phase.RUNNING;
-            case ROLL_BACK -> Plan.Phase.ROLLED_BACK;
+        boolean isSoAlready = switch (command.turn()) {
+            case PAUSE -> plan.phase() == Plan.Phase.PAUSED;
+            case RESUME -> plan.phase() == Plan.Phase.RUNNING;
+            case ROLL_BACK -> plan.phase() == Plan.Phase.ROLLED_BACK;
+            case ADVANCE, REPEAT -> false;
         };
-        if (plan.phase() == wanted && command.turn() != OrderCommand.Steer.Turn.ADVANCE) {
+        if (isSoAlready) {
             return;
         }
         if (!plan.isActive() && command.turn() != OrderCommand.Steer.Turn.ROLL_BACK) {
@@ -167,10 +168,11 @@ final class Plans {
             throw Failure.conflict("order " + plan.order() + " has gone on to step " + plan.step() + " meanwhile");
         }
         Plan next = switch (command.turn()) {
-            case PAUSE -> noted(draft, plan.next(plan.released(), wanted, ""), "paused");
+            case PAUSE -> noted(draft, plan.next(plan.released(), Plan.Phase.PAUSED, ""), "paused");
             case RESUME -> resume(draft, plan);
             case ADVANCE -> advance(draft, plan);
             case ROLL_BACK -> rollBack(draft, plan, command.reason());
+            case REPEAT -> plan.next(plan.released(), plan.phase(), plan.reason());
         };
         draft.plans = draft.plans.stream()
                 .map(each -> each.order() == plan.order() ? next : each)

@@ -41,10 +41,10 @@ public final class Probe implements Loglet.Listener {
         Loglet loglet = backend.loglet(spare, placement.get());
         Probe probe = new Probe();
         Loglet.Appender appender = loglet.open(probe);
-        long startNs = loop.nowNs();
+        long startNs = loop.awakeNs();
         appender.append(Block.of(spare, 0, 1, payload));
         CompletableFuture<Duration> tried = probe.durable.thenCompose(done -> {
-            Duration appendTook = Duration.ofNanos(loop.nowNs() - startNs);
+            Duration appendTook = Duration.ofNanos(loop.awakeNs() - startNs);
             return loglet.read(0, 1, PAYLOAD_BYTES).thenApply(blocks -> {
                 if (blocks.isEmpty() || !blocks.getFirst().payload().equals(ByteBuffer.wrap(payload))) {
                     throw Failure.unknown("it returned other bytes than it was given");

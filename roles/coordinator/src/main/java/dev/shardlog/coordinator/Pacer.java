@@ -50,7 +50,7 @@ final class Pacer {
 
         void measure(Plan plan, ClusterState state, Map<String, Condition> conditions) {
             for (Member writer : state.members(Role.WRITER)) {
-                Traffic own = Traffic.of(conditions.getOrDefault(writer.name(), Condition.STARTING), plan.to());
+                Traffic own = Traffic.blamedOn(conditions.getOrDefault(writer.name(), Condition.STARTING), plan.to());
                 if (writer.up() && isSlow(plan, own)) {
                     spells.merge(
                             writer.name(),
@@ -61,7 +61,7 @@ final class Pacer {
                 }
             }
             spells.values().removeIf(spell -> loop.hasElapsed(spell.lastNs(), SLOW_REMEMBERED));
-            if (!isSlow(plan, Traffic.of(state, conditions, plan.to()))) {
+            if (!isSlow(plan, Traffic.blamedOn(state, conditions, plan.to()))) {
                 fastUntilNs = loop.nowNs();
             }
         }
@@ -127,7 +127,7 @@ final class Pacer {
     }
 
     private Optional<Command> judge(Plan plan, ClusterState state, Optional<Map<String, Condition>> conditions) {
-        Optional<Traffic> traffic = conditions.map(known -> Traffic.of(state, known, plan.to()));
+        Optional<Traffic> traffic = conditions.map(known -> Traffic.blamedOn(state, known, plan.to()));
         Pacing pacing = plan.pacing();
         Watch watch = watches.computeIfAbsent(plan.order(), unseen -> new Watch());
         boolean slow = isSlow(plan, traffic.orElse(Traffic.NONE));
@@ -138,9 +138,12 @@ final class Pacer {
             watch.calmSinceNs = loop.nowNs();
             return rollBack(plan, breach.get(), state, watch);
         }
+        boolean isTrusted = conditions
+                .filter(known -> Traffic.of(state, known, plan.to()).distrusted() == 0)
+                .isPresent();
         boolean calm = plan.phase() == Plan.Phase.RUNNING
                 && !slow
-                && (traffic.isPresent() || !pacing.isGuarded())
+                && (isTrusted || !pacing.isGuarded())
                 && plan.hasCaughtUp(state);
         if (!calm || watch.step != plan.step()) {
             watch.step = plan.step();

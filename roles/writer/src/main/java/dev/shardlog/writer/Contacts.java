@@ -33,6 +33,7 @@ final class Contacts {
         /** By server, when the first knock was sent that no answer has followed. */
         final Map<String, Long> awaitedNs = new HashMap<>();
 
+        final Jitter jitter = new Jitter(loop);
         int turn;
         long heardNs = loop.awakeNs();
         long sinceNs = heardNs;
@@ -71,6 +72,10 @@ final class Contacts {
 
     boolean reaches(String backend) {
         return linkTo(backend).contact().isWithin(loop.timings().linkSilence());
+    }
+
+    Jitter jitterOf(String backend) {
+        return linkTo(backend).jitter;
     }
 
     /** The backend has got on with this writer's appends, behind which knocks may be queued. */
@@ -160,15 +165,17 @@ final class Contacts {
             if (calm && rank >= few && !server.name().equals(inTurn) && !link.awaitedNs.containsKey(server.name())) {
                 continue;
             }
-            link.awaitedNs.putIfAbsent(server.name(), loop.awakeNs());
+            long sentNs = loop.awakeNs();
+            link.awaitedNs.putIfAbsent(server.name(), sentNs);
             loop.when(
                     LinkProbe.at(network, server.address(), loop.timings().backendSilence()),
-                    done -> answered(link, server, backend.quorum()),
-                    silent -> {});
+                    done -> answered(link, server, sentNs, backend.quorum()),
+                    silent -> link.jitter.failed(server.name()));
         }
     }
 
-    private void answered(Link link, Member server, int quorum) {
+    private void answered(Link link, Member server, long sentNs, int quorum) {
+        link.jitter.answered(server.name(), sentNs);
         link.answeredNs.put(server.name(), loop.awakeNs());
         link.awaitedNs.remove(server.name());
         link.answeredNs.values().stream()

@@ -63,6 +63,10 @@ final class Fallback {
     /** The backends that have passed no probe since this writer lost a shard that it could not write. No order clears them. */
     private final Set<String> unproven = new HashSet<>();
 
+    /** The latest of each backend that has had one. */
+    private final Map<String, Suspicion> suspicions = new HashMap<>();
+
+    private List<Plan> plansSeen = List.of();
     private long latestOrder;
 
     Fallback(Loop loop, Metadata metadata, Function<String, Backend> backends, OwnedShards shards, Contacts contacts) {
@@ -97,14 +101,17 @@ final class Fallback {
         health.forget(backend);
     }
 
-    /** A new order does so for a writer that has none of its shards too, since its guard heeds every writer's verdict. */
+    /** A new or repeated order does so for a writer that has none of its shards too, since its guard heeds every writer's verdict. */
     void noteOrders(List<Plan> plans) {
         for (Plan plan : plans) {
             if (plan.order() > latestOrder) {
                 latestOrder = plan.order();
                 ordered(plan.to());
+            } else if (plansSeen.stream().anyMatch(plan::wasRepeatedSince)) {
+                ordered(plan.to());
             }
         }
+        plansSeen = plans;
     }
 
     /** Whether operators have left shards a trusted backend to fall back to. */
@@ -116,6 +123,14 @@ final class Fallback {
     /** The backends that are not trusted now. */
     List<String> suspects() {
         return health.distrusted();
+    }
+
+    /**
+     * Whether a guard should heed the verdict. Falling back is cheap and undoes itself, and a rollback does not. So a backend
+     * that was left while knocks were late too is blamed only once it has passed no probe for a while.
+     */
+    boolean isToBlame(String backend) {
+        return !health.trusts(backend) && suspicionOf(backend).isConfirmed(longestProbeOf(backend));
     }
 
     /** How often a trusted backend has become suspect. */
@@ -183,6 +198,7 @@ final class Fallback {
                 contacts.progressed(log.segment().backend());
             }
             if (!awaited.isEmpty()) {
+                shard.meter.held(shard.progress.held());
                 boolean queued = log == null || log.current().isQueued();
                 judge(awaited, shard.progress, queued);
                 if (!queued && health.trusts(awaited)) {
@@ -217,7 +233,8 @@ final class Fallback {
         boolean isLate = progress.oldestWait().compareTo(limit) >= 0;
         boolean isDead = isLate
                 ? stalled.compareTo(limit) >= 0
-                : stalled.compareTo(timings.linkSilence()) >= 0 && !contacts.reaches(backend);
+                : stalled.compareTo(timings.linkSilence().plus(allowanceFor(backend))) >= 0
+                        && !contacts.reaches(backend);
         if (stalled.compareTo(timings.backendSilence()) >= 0 || (isDead && hasRefuge(backend, Standing.PROBATION))) {
             suspect(backend, "has stopped answering");
         } else if (isLate
@@ -229,14 +246,30 @@ final class Fallback {
         }
     }
 
-    /** A store that is always slow is not left for being so. One whose usual waits are ordinary gets the least time. */
+    /**
+     * The wait at which shards leave a backend, and below which they return. A store that is always slow is not left for being
+     * so, nor is a backend for the {@link Jitter} of busy nodes. Otherwise it gets the least time.
+     */
     private Duration slowWaitOn(String backend) {
         long leastNs = timings.slowAppend().toNanos();
         long excessNs = usualWaitsNs.getOrDefault(backend, 0L) - leastNs / ORDINARY_DIVISOR;
-        return Duration.ofNanos(Math.clamp(
-                leastNs + EXCESS_FACTOR * excessNs,
-                leastNs,
+        return Duration.ofNanos(Math.min(
+                leastNs
+                        + EXCESS_FACTOR * Math.max(0, excessNs)
+                        + allowanceFor(backend).toNanos(),
                 timings.backendSilence().toNanos()));
+    }
+
+    private Suspicion suspicionOf(String distrusted) {
+        return Objects.requireNonNull(suspicions.get(distrusted));
+    }
+
+    private Duration allowanceFor(String backend) {
+        return contacts.jitterOf(backend).allowance();
+    }
+
+    private Duration longestProbeOf(String backend) {
+        return timings.backendSilence().plus(allowanceFor(backend));
     }
 
     private boolean hasRefuge(String from, Standing worst) {
@@ -250,19 +283,30 @@ final class Fallback {
     private void suspect(String backend, String why) {
         if (health.trusts(backend)) {
             LOG.warn("backend '{}' {}; shards leave it if another one answers", backend, why);
+            suspicions.put(
+                    backend,
+                    new Suspicion(loop, contacts.jitterOf(backend).hasHiccups() || !contacts.reaches(backend)));
         }
         health.suspect(backend, why);
     }
 
-    /** A slow answer shows that the backend is better than nothing, and starts its probation again. */
+    /**
+     * A slow answer shows that the backend is better than nothing, and starts its probation again. A failure counts only
+     * if it lasts for as long as a shard would have stayed.
+     */
     private CompletableFuture<?> probeSuspect(String backend) {
-        return probe(backend, timings.backendSilence()).thenAccept(took -> {
-            if (took.compareTo(slowWaitOn(backend).dividedBy(2)) > 0
-                    && !health.trusts(backend)
-                    && hasRefuge(backend, Standing.TRUSTED)) {
-                health.suspect(backend, "is slow");
-            }
-        });
+        long startNs = loop.awakeNs();
+        return loop.retry(timings.knockGap(), () -> !loop.hasBeenAwake(startNs, slowWaitOn(backend)), () -> {
+                    long lostNs = loop.awakeNs() - startNs;
+                    return probe(backend, longestProbeOf(backend)).thenApply(took -> took.plusNanos(lostNs));
+                })
+                .thenAccept(took -> {
+                    if (!health.trusts(backend)
+                            && !suspicionOf(backend).passes(took, slowWaitOn(backend))
+                            && hasRefuge(backend, Standing.TRUSTED)) {
+                        health.suspect(backend, "is slow");
+                    }
+                });
     }
 
     /** Appends and reads, and returns how long the append took. A writer with no shard to try it with stores nothing, and returns 0. */

@@ -23,6 +23,7 @@ final class StallTimer {
     private long progressNs = Long.MIN_VALUE;
     private long stalledSinceNs;
     private long unreleasedSinceNs;
+    private long heldSinceNs;
     private long nowNs;
     private boolean stranded;
 
@@ -40,7 +41,10 @@ final class StallTimer {
         OpenSegment segment = log == null ? null : log.current();
         boolean released = log != null && log.tail() != tail;
         boolean confirmed = segment != null && segment.progressNs() > progressNs;
-        if (backend.isEmpty() || !backend.equals(awaited) || released || confirmed) {
+        if (backend.isEmpty() || !backend.equals(awaited) || released) {
+            stalledSinceNs = nowNs;
+            heldSinceNs = nowNs;
+        } else if (confirmed) {
             stalledSinceNs = nowNs;
         }
         if (log == null || sampled == null || released || (backend.isEmpty() && log.unreleasedBytes() == 0)) {
@@ -64,6 +68,7 @@ final class StallTimer {
     private void sample(OpenSegment segment) {
         while (!unconfirmed.isEmpty() && unconfirmed.getFirst().length() <= segment.durableLength()) {
             unconfirmed.removeFirst();
+            heldSinceNs = nowNs;
         }
         if (segment.isAwaited() && unconfirmed.size() < MAX_SAMPLES) {
             unconfirmed.addLast(new Sample(segment.appendedLength(), nowNs));
@@ -79,6 +84,11 @@ final class StallTimer {
     Duration oldestWait() {
         return Duration.ofNanos(
                 unconfirmed.isEmpty() ? 0 : nowNs - unconfirmed.getFirst().atNs());
+    }
+
+    /** For how long the awaited backend has kept this shard waiting, in however many segments. */
+    Duration held() {
+        return Duration.ofNanos(Math.max(nowNs - heldSinceNs, oldestWait().toNanos()));
     }
 
     /** Notes that the shard waits for no queue, and that a fallback has had its time. It holds until the next release. */

@@ -44,7 +44,7 @@ import java.util.stream.Collectors;
 
 /** Holds the shards that the metadata gives to this run of this node, and gives them up when it says so. */
 public final class Writer {
-    private static final Duration TICK = Duration.ofMillis(50);
+    static final Duration TICK = Duration.ofMillis(50);
 
     private static final int NAMED_CAUSES = 8;
 
@@ -96,7 +96,7 @@ public final class Writer {
         this.aliases = new AliasFence(loop, metadata, shards, producers);
         this.contacts = new Contacts(loop, network, metadata);
         this.fallback = new Fallback(loop, metadata, backends, shards, contacts);
-        this.meters = new Meters(loop, metadata, backend -> fallback.suspects().contains(backend));
+        this.meters = new Meters(loop, metadata, fallback);
         this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);

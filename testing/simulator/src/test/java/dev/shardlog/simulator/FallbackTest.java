@@ -48,7 +48,7 @@ class FallbackTest {
         scene.call(0).await();
         scene.cluster
                 .bucket()
-                .setSpeed(new SimBucket.Speed(new SimBucket.Latency(400, 450), usual.get(), usual.list(), 1));
+                .setSpeed(new SimBucket.Speed(new SimBucket.Latency(560, 610), usual.get(), usual.list(), 1));
         outage.lift();
         long puts = scene.cluster.bucket().count(SimBucket.Verb.PUT);
         scene.world.runFor(Duration.ofMinutes(6));

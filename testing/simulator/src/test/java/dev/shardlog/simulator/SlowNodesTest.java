@@ -26,7 +26,6 @@ class SlowNodesTest {
 
     /** The service is two thirds busy. With no fallback, it takes every write within 1.2 s. */
     @Test
-    @KnownBug(id = "hang-203", failsWith = "seconds with a shard back on the brokers")
     void aSwitchToABusyServiceConverges() {
         Scene scene = new Scene(1, new SimCluster.Shape(4, 3, 1, 1, 3, 1), BROKERS);
         SteadyWrites writes = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(100));
@@ -48,7 +47,6 @@ class SlowNodesTest {
     }
 
     @Test
-    @KnownBug(id = "hang-203", failsWith = "the backend long after the outage")
     void aBucketThatWasFastEnoughToStayOnIsFastEnoughToReturnTo() {
         Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1), OBJECTS);
         SimBucket.Speed local = SimBucket.Speed.LOCAL;

@@ -18,6 +18,7 @@ import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.protocol.ShardSet;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.List;
@@ -69,7 +70,7 @@ public final class SwitchEndpoint {
                                         PlanEndpoints.views(planned).getLast(), check, forecast.orElse(null)))));
             }
             if (same.isPresent() || command.ifVersion() != state.order().version()) {
-                // It is a repeat, a resend or stale, and none of those changes anything.
+                // It is a repeat, a resend or stale, and none of those sends a shard anywhere new.
                 return store(call, body, state, List.of(), 1);
             }
             return targets.run(state, command, force, false)
@@ -91,7 +92,7 @@ public final class SwitchEndpoint {
                 ApiJson.encode(new SwitchOrder.Accepted(
                         order, command.to(), command.shards().size(), warnings)));
         if (same.isPresent()) {
-            return completedFuture(accepted);
+            return repeat(call, state, same.get()).thenApply(stored -> accepted);
         }
         return operators
                 .commit(call, command)
@@ -99,6 +100,18 @@ public final class SwitchEndpoint {
                 .exceptionallyCompose(error -> attempts > 1 && Failure.of(error).kind() == Failure.Kind.CONFLICT
                         ? surveyor.synced().thenCompose(latest -> store(call, body, latest, warnings, attempts - 1))
                         : failedFuture(error));
+    }
+
+    /** Brings back the shards that have fallen back. A plan that has gone on meanwhile needs no such help. */
+    private CompletableFuture<Done> repeat(ApiCall call, ClusterState state, Plan plan) {
+        if (plan.hasCaughtUp(state)) {
+            return Done.now();
+        }
+        return operators
+                .commit(call, new OrderCommand.Steer(plan.order(), plan.step(), OrderCommand.Steer.Turn.REPEAT, ""))
+                .thenApply(stored -> Done.DONE)
+                .exceptionallyCompose(
+                        error -> Failure.of(error).kind() == Failure.Kind.CONFLICT ? Done.now() : failedFuture(error));
     }
 
     private static Optional<Plan> underWay(OrderCommand.Switch command, ClusterState state) {
