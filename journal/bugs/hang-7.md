@@ -1,6 +1,6 @@
 # hang-7: more waits for the metadata than is promised
 
-**Open in part;** the end says which.
+**Fixed.** The same wait at a switch is [hang-670](hang-670.md).
 
 **Found by** the testers of the record of requests and of leads (models).
 
@@ -21,12 +21,26 @@ A node that hears no metadata keeps a document request with a new field or index
 
 A new field that is in the log all the same is now [overtaken](../overtaking.md).
 
-## What is left
+## A roll whose commit is in doubt
 
-It has a test in `MetadataOutageTest` that is expected to fail.
+That still held up its shard's consumers. A record names its segment: the new one if the link had committed, and the old one if a takeover came first.
 
-**A link whose commit is in doubt** still holds up its shard's consumers. The case that stops the members just as a group of shards rolls still meets one in some runs. A record names its segment, and that is the new one if the link has committed, and perhaps the old one if not. Naming either would trade the wait for a wrong answer.
-No small way is sound. Each was worked through on paper, and none was built:
+**Fix.** The takeover now gives the same answer as the link. Each batch of a roll names the new segment (`RollNote`), and a takeover that finds one last in the old segment adopts the new one, unless it has no write.
+A released write is durable in both, so the writer can name its segment at once. Fates keep that segment until the next link, and a roll's link is not refused for its place. That is a flag on the link, so older logs replay as they did.
+
+The same kind had two more cases: a reader that had not heard of a committed link, and a takeover's announced segment. Writers now describe the segment to the reader.
+
+**Tests.** `MetadataOutageTest.consumersGoOnPastARollThatWasDue`, `LinkInDoubtTest`, `RollTest`, and five new guards in the Spin model.
+
+**Cost,** unmeasured. A batch in a roll has 17 more bytes, and an answer to a consumer describes a segment. A takeover in mid-roll seals two segments in turn, and cannot overlap its commit with them. A deposed writer's orphans stay until its heir links.
+A planned cut waits for a roll. If an urgent cut replaces a roll and the metadata fails just then, that roll's writes wait for the shard's next write.
+
+**Limit.** After `recover`, a rebuild takes the roll's segment if it reaches as far as the old one. If the old one reaches further, it keeps the records, and their name changes. Cutting it short could drop writes that an heir had shown.
+
+**Wrong guesses.** A note alone is not enough: after a cut has replaced the roll, a takeover would adopt a segment that lacks released writes. Hence `OpenSegment.withholdFrom`.
+Noting only the batches after the link's proposal would leave the earlier ones unnamed on a shard that then falls idle.
+
+These were rejected on paper:
 
 | Way | Fails because |
 |---|---|

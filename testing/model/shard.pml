@@ -34,13 +34,20 @@ byte after[SEGMENTS];     /* the segment that its link ends, at its start */
 bit proposed[SEGMENTS];
 bit refused[SEGMENTS];    /* its place has become unfit, so the chain will never link it */
 bit announcing[SEGMENTS]; /* its owner has asked the chain to announce it */
-bit adopts[SEGMENTS];     /* its link adds the announced segment before it, too */
+bit adopts[SEGMENTS];     /* its link adds the announced or rolled segment before it, too */
+bit rolled[SEGMENTS];     /* a roll began it */
 bit swept[SEGMENTS];      /* Chain.fate has called it dead, so its data is gone */
+
+/* RollNote: the segment that a write's owner was rolling to when it sent the write, or 0. */
+byte notes[OWNERS * POSITIONS];
+#define NOTE(s, at) notes[EPOCH_OF(s) * POSITIONS + (at)]
+#define ENDS_IN_ROLL(s, end) ((end) > start[s] && NOTE(s, (end) - 1) > (s))
 
 /* The metadata. */
 byte epoch;
 byte last;
 bit linked[SEGMENTS];
+bit finished[SEGMENTS]; /* a takeover has linked this roll, so its owner sees that only in a chain which deposes it */
 byte announced = NONE;
 
 /* A takeover's call to the backend: seal this segment and find its tail. */
@@ -89,10 +96,16 @@ inline reveal(s, limit) {
 #define IS_KEPT(s) ((s) == announced)
 #endif
 
+#ifdef WITHOUT_KEEPING_ROLLED
+#define IS_PAST(s) (EPOCH_OF(s) < epoch)
+#else
+#define IS_PAST(s) (EPOCH_OF(s) < epoch && EPOCH_OF(s) != EPOCH_OF(last))
+#endif
+
 /* So is cleanup. */
 inline sweep() {
     for (q : 0 .. SEGMENTS - 1) {
-        swept[q] = swept[q] || (!linked[q] && !IS_KEPT(q) && (EPOCH_OF(q) < epoch || q < last));
+        swept[q] = swept[q] || (!linked[q] && !IS_KEPT(q) && (IS_PAST(q) || q < last));
     }
     q = 0;
 }
@@ -100,12 +113,28 @@ inline sweep() {
 #define BRIDGING (next != NONE)
 #define CAN_OPEN (me < WRITERS && current != NONE && linked[current] && number < PER_OWNER)
 
-#ifdef WITHOUT_OLD_HALF
-#define DURABLE (BRIDGING -> confirmed[next] : confirmed[current])
-#elif defined(WITHOUT_NEW_HALF)
-#define DURABLE confirmed[current]
+#define ROLLING (BRIDGING && rolled[next])
+
+/* The writes of an abandoned roll count only together with a later one. */
+#ifdef WITHOUT_WITHHOLDING
+#define IN_CURRENT confirmed[current]
 #else
-#define DURABLE (BRIDGING -> MIN(confirmed[current], confirmed[next]) : confirmed[current])
+#define LAST_NOTE NOTE(current, confirmed[current] - 1)
+#define IN_CURRENT ((ENDS_IN_ROLL(current, confirmed[current]) && LAST_NOTE != next) -> start[LAST_NOTE] : confirmed[current])
+#endif
+
+#ifdef WITHOUT_FINISHING_ROLLS
+#define FINDS_ROLL false
+#else
+#define FINDS_ROLL (oldEnd == NONE && ENDS_IN_ROLL(sealing[me], found[me]))
+#endif
+
+#ifdef WITHOUT_OLD_HALF
+#define DURABLE (BRIDGING -> confirmed[next] : IN_CURRENT)
+#elif defined(WITHOUT_NEW_HALF)
+#define DURABLE IN_CURRENT
+#else
+#define DURABLE (BRIDGING -> MIN(IN_CURRENT, confirmed[next]) : IN_CURRENT)
 #endif
 
 #ifdef WITHOUT_MARK_AT_CUT
@@ -146,6 +175,7 @@ proctype Owner(byte me) {
     byte next = NONE;
     byte number = (me == 0);
     byte released, flushed;
+    byte oldEnd = NONE; /* the open segment's tail, while it looks in the one that a roll began */
     do
     :: d_step { /* Take over, rightly or not. */
            epoch + 1 == me;
@@ -172,8 +202,26 @@ proctype Owner(byte me) {
            reveal(after[current], start[current]);
        }
 #endif
+    :: d_step { /* The last write names a roll, so seal that segment too. */
+           found[me] != NONE && FINDS_ROLL;
+           oldEnd = found[me];
+           sealing[me] = NOTE(sealing[me], oldEnd - 1);
+           found[me] = NONE;
+       }
     :: d_step { /* Propose the end that was found. */
-           found[me] != NONE;
+           found[me] != NONE && !FINDS_ROLL;
+           if
+           :: oldEnd != NONE && found[me] == start[sealing[me]] ->
+              sealing[me] = after[sealing[me]];
+              found[me] = oldEnd;
+           :: oldEnd != NONE && found[me] > start[sealing[me]] ->
+              adopting[me] = 1;
+#ifndef WITHOUT_LINK_AFTER_ROLL
+              number = announcing[me * PER_OWNER];
+#endif
+           :: else;
+           fi;
+           oldEnd = NONE;
            released = found[me];
            flushed = released;
            bridge(sealing[me], released);
@@ -185,6 +233,7 @@ proctype Owner(byte me) {
        }
     :: d_step { /* Append, to both segments of a bridge. */
            me < WRITERS && current != NONE && flushed < POSITIONS;
+           NOTE(current, flushed) = (ROLLING -> next : 0);
            flushed++;
            sent[current] = flushed;
            if :: BRIDGING -> sent[next] = flushed :: else fi;
@@ -194,17 +243,20 @@ proctype Owner(byte me) {
            assert(acknowledgedBy[released] == NONE);
            acknowledgedBy[released] = me;
            released++;
-           mark = (linked[current] -> MARK : 0);
+           mark = MARK;
            reveal(current, mark);
+           if :: ROLLING -> reveal(next, released) :: else fi;
        }
-    :: d_step { /* Cut. It may replace a roll that has not been proposed. */
-           CAN_OPEN && (!BRIDGING || !proposed[next]);
+    :: d_step { /* Cut. It may replace a roll that has neither been proposed nor released a write. */
+           CAN_OPEN && (!BRIDGING || (!proposed[next] && released <= start[next]));
            bridge(current, released);
            proposed[next] = 1;
        }
     :: d_step { /* Roll: end the segment after what is pending... */
-           CAN_OPEN && !BRIDGING && released < flushed;
+           CAN_OPEN && !BRIDGING && BACKEND_OF(current) == LATER;
            bridge(current, flushed);
+           rolled[next] = 1;
+           proposed[next] = released == flushed;
        }
     :: d_step { /* ...once it has heard that this is durable, and so has acknowledged it. */
            BRIDGING && !proposed[next] && ROLL_IS_READY;
@@ -216,7 +268,7 @@ proctype Owner(byte me) {
            reveal(current, released);
        }
     :: d_step { /* Hear that the link has committed. */
-           BRIDGING && linked[next];
+           BRIDGING && linked[next] && !finished[next];
            current = next;
            next = NONE;
            reveal(current, released);
@@ -233,7 +285,13 @@ proctype Owner(byte me) {
 #ifdef WITHOUT_LINK_ONCE
 #define LAST_FITS true
 #else
-#define LAST_FITS (s > last && (adopts[s] -> (after[s] == announced && after[announced] == last) : after[s] == last))
+#define LAST_FITS (s > last && (adopts[s] -> (after[s] == announced || (rolled[after[s]] && after[after[s]] == last)) : after[s] == last))
+#endif
+
+#ifdef WITHOUT_SURE_ROLLS
+#define MAY_REFUSE true
+#else
+#define MAY_REFUSE (!rolled[s])
 #endif
 
 /* Chain.link. A proposal may arrive at any later time, any number of times. */
@@ -242,7 +300,7 @@ proctype Link(byte s) {
     :: d_step {
            proposed[s] && !refused[s] && EPOCH_FITS && LAST_FITS;
            if
-           :: adopts[s] -> linked[after[s]] = 1; reveal(last, start[after[s]]);
+           :: adopts[s] -> linked[after[s]] = 1; finished[after[s]] = rolled[after[s]]; reveal(last, start[after[s]]);
            :: else;
            fi;
            announced = NONE;
@@ -255,7 +313,7 @@ proctype Link(byte s) {
        }
 #ifdef WITHDRAW
     :: d_step { /* LateLinks refuses it, for good. */
-           opened[s] && !linked[s] && !refused[s];
+           opened[s] && !linked[s] && !refused[s] && MAY_REFUSE;
            refused[s] = 1;
        }
 #endif
@@ -266,8 +324,9 @@ proctype Link(byte s) {
     od
 }
 
-/* The chain contains what is linked, and an announced segment that every takeover will adopt. */
-#define CONTAINS(s) (linked[s] || ((s) == announced && openingConfirmed[s]))
+/* The chain contains what is linked, and an announced or rolled segment that every takeover will adopt. */
+#define IS_SURE_ROLL(s) (rolled[s] && after[s] == last && start[s] < POSITIONS && shownIn[start[s]] == (s))
+#define CONTAINS(s) (linked[s] || ((s) == announced && openingConfirmed[s]) || IS_SURE_ROLL(s))
 
 #define HOLDS(s, at) (!swept[s] && (BACKEND_OF(s) == BROKERS -> BROKERS_HOLD(s, at) : \
                       (BACKEND_OF(s) == OBJECTS -> OBJECTS_HOLD(s, at) : CONTRACT_HOLDS(s, at))))
@@ -291,7 +350,11 @@ proctype Promises() {
 #endif
 #ifdef REACH_ADOPTION
            /* Must fail: a write acknowledged ahead of its owner's first link is kept by the next owner's. */
-           assert(!(adopts[last] && acknowledgedBy[0] == 1));
+           assert(!(adopts[last] && !rolled[after[last]] && acknowledgedBy[0] == 1));
+#endif
+#ifdef REACH_FINISHED_ROLL
+           /* Must fail: a write that was shown ahead of its roll's link is kept there by a takeover. */
+           assert(!(adopts[last] && rolled[after[last]] && shownIn[0] == after[last]));
 #endif
 #ifdef REACH_SECOND_SEGMENT
            /* Must fail: writes are acknowledged on both sides of a join, and a takeover ends the second segment. */

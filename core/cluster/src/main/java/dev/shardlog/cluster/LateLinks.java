@@ -46,7 +46,8 @@ public final class LateLinks {
             return shard;
         }
         SegmentId id = link.next().id();
-        if (isFit(draft, link.next())) {
+        // A roll keeps the open segment's place, so the chain has named those runs of its servers all along.
+        if (link.roll() || isFit(draft, link.next())) {
             if (draft.before.values().containsKey(key(id))) {
                 draft.values().remove(key(id));
             }

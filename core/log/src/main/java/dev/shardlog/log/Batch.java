@@ -7,7 +7,6 @@ import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -21,7 +20,7 @@ import java.util.List;
  *
  * {@code rules} is {@link LogRecord#rules}, and {@code skipped} is {@link LogRecord#skippedMicros}.
  * The extensions are room for facts about a batch that a reader may skip, which
- * a first byte tells apart: an opening batch has its {@link Origin}, and one that is sent during a roll says so. Layout 2 lacks bytes 24 to 31, and has skipped
+ * a first byte tells apart: an opening batch has its {@link Origin}, and one that is sent during a roll a {@link RollNote}. Layout 2 lacks bytes 24 to 31, and has skipped
  * nothing. Layout 1 also lacks bytes 21 to 23, and has the first rules.
  *
  * <p>Now and then a batch carries a checkpoint of the producer table, and every batch names the position of the newest one
@@ -33,9 +32,6 @@ public record Batch(long position, Block block) {
     static final byte[] NO_CHECKPOINT = {};
 
     static final byte[] NO_EXTENSION = {};
-
-    /** The positions before its segment were not all durable yet. */
-    static final byte[] SENT_IN_ROLL = {2};
 
     private static final byte FIRST_LAYOUT = 1;
     private static final byte LAYOUT = 3;
@@ -120,10 +116,6 @@ public record Batch(long position, Block block) {
         byte[] extension = new byte[payload.get(0) == FIRST_LAYOUT ? 0 : payload.getChar(EXTENSIONS_SIZE_AT)];
         payload.get(checkpointAt(payload) - extension.length, extension);
         return extension;
-    }
-
-    boolean wasSentInRoll() {
-        return Arrays.equals(extension(), SENT_IN_ROLL);
     }
 
     /** Whether it has a piece of a checkpoint, and no writes. The block need not be a batch at all. */

@@ -170,8 +170,13 @@ public record Chain(
         }
         boolean mayBeLinked = isCopy(id)
                 ? id.number() >= (rebuild == null ? copies : rebuild.knownCopies())
-                : id.epoch() >= (rebuild == null ? epoch : rebuild.knownEpoch()) && follows(id);
+                : (id.epoch() >= (rebuild == null ? epoch : rebuild.knownEpoch()) || mayBeRolledTo(id)) && follows(id);
         return mayBeLinked ? new Fate.Open() : new Fate.Dead();
+    }
+
+    /** A takeover may finish a roll that the open segment's writer began. */
+    private boolean mayBeRolledTo(SegmentId id) {
+        return !segments.isEmpty() && segments.getLast().id().epoch() == id.epoch();
     }
 
     /** Gives up the copy in progress, if there is one, so that the next number can be used. */
@@ -219,7 +224,9 @@ public record Chain(
                     : null;
         }
         Link adopted = link.adopted();
-        return adopted == null ? this : isAnnounced(adopted.next().id()) ? extend(adopted) : null;
+        return adopted == null
+                ? this
+                : adopted.roll() || isAnnounced(adopted.next().id()) ? extend(adopted) : null;
     }
 
     private @Nullable Chain extend(Link link) {

@@ -100,7 +100,12 @@ final class EpochJoin {
             for (int at = unused; at < own.size(); at++) {
                 FoundSegment next = own.get(at);
                 long further = Math.min(next.reach(), end);
-                if (next.start() == reach || (next.start() < reach && further > reach)) {
+                // Readers were shown a roll's writes in its next segment, so that one wins a tie.
+                boolean isBetter = further > reach
+                        || (further == reach
+                                && !parts.isEmpty()
+                                && next.segment().liesWith(parts.getLast()));
+                if (next.start() == reach || (next.start() < reach && isBetter)) {
                     append(parts, next.segment().endingAt(further));
                     reach = further;
                     unused = at + 1;

@@ -10,6 +10,9 @@ public final class Inheritance {
     final @Nullable Segment last;
     final ProducerTable producers;
     long timestamp;
+    /** That of the last batch replayed. */
+    @Nullable
+    RollNote roll;
 
     private final List<Segment> ended;
     private final long length;
@@ -55,10 +58,15 @@ public final class Inheritance {
         return end() + gap;
     }
 
-    /** @param link adds the last segment, which the chain has only announced */
+    /** @param link adds the last segment, which the chain has only announced, or a roll had begun */
     Inheritance adopting(Link link) {
         adopted = link;
         return this;
+    }
+
+    /** Whether a later takeover can tell all that was found from the next segment's start alone. */
+    boolean followsFromStart() {
+        return gap == 0 && adopted == null;
     }
 
     /** The segments that were found take the place of this chain's. */
@@ -87,7 +95,8 @@ public final class Inheritance {
                     adopted,
                     gap,
                     null,
-                    last == null ? null : last.spare());
+                    last == null ? null : last.spare(),
+                    false);
         }
         List<Segment> all = new ArrayList<>(ended);
         if (last != null) {
@@ -100,6 +109,6 @@ public final class Inheritance {
             all.addFirst(all.isEmpty() ? empty : empty.ended(new Segment.End(0, nowMicros, 0)));
         }
         ChainPatch rebuilt = ChainPatch.between(marked, new Chain(marked.epoch(), marked.copies(), all));
-        return new Link(all.isEmpty() ? null : all.getLast().id(), end, first, null, gap, rebuilt, null);
+        return new Link(all.isEmpty() ? null : all.getLast().id(), end, first, null, gap, rebuilt, null, false);
     }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Open      -> Rolling    a roll
  * Open      -> Bridging   a cut
  * Rolling   -> Bridging   the old segment has made all before the end durable; or a cut replaces the roll
- * Bridging  -> Open       the link commits; or it never can, and the old segment goes on alone
+ * Bridging  -> Open       the link commits; or that of a cut never can, and the old segment goes on alone
  * any       -> Closed     the shard is given up
  * </pre>
  */
@@ -92,6 +92,26 @@ sealed interface LogState {
         OpenSegment bridged = bridged();
         long inCurrent = requireNonNull(current()).durableUntil();
         return bridged == null ? inCurrent : Math.min(inCurrent, bridged.durableUntil());
+    }
+
+    /** The extension of a batch that is sent now. */
+    default byte[] extension() {
+        Link link = link();
+        return link != null && link.roll() ? RollNote.encode(link.next(), this instanceof Rolling) : Batch.NO_EXTENSION;
+    }
+
+    /** Call it before a cut. A takeover would still finish the roll if the old segment ended with one of its batches. */
+    default void abandonRoll() {
+        if (this instanceof Rolling(OpenSegment old, Link link, OpenSegment next)) {
+            next.close();
+            old.withholdFrom(link.end().length());
+        }
+    }
+
+    /** See {@link ShardLog#unlinked}. */
+    default @Nullable Segment unlinked() {
+        Link link = link();
+        return link != null && (link.roll() || this instanceof Announced) ? link.next() : null;
     }
 
     /** See {@link ShardLog#mark}. */

@@ -14,11 +14,16 @@ public final class OpenSegment implements Loglet.Listener {
     private final Loglet.Appender appender;
     private final Runnable onProgress;
 
-    /** Where each block above the durable length ends. */
+    /** Where each block above the confirmed length ends. */
     private final ArrayDeque<Long> unconfirmed = new ArrayDeque<>();
 
     private long appendedLength;
+    private long confirmedLength;
+    /** What is confirmed, less what is withheld. */
     private long durableLength;
+
+    private long withheldFrom;
+    private long withheldUntil;
     private long bytes;
     private boolean broken;
     private boolean misled;
@@ -74,7 +79,7 @@ public final class OpenSegment implements Loglet.Listener {
 
     @Override
     public void durable(long tail) {
-        long edge = durableLength;
+        long edge = confirmedLength;
         while (edge < tail && !unconfirmed.isEmpty()) {
             edge = unconfirmed.removeFirst();
         }
@@ -83,9 +88,17 @@ public final class OpenSegment implements Loglet.Listener {
         if (misled) {
             broken = true;
         } else {
-            durableLength = tail;
+            confirmedLength = tail;
+            durableLength = tail <= withheldUntil ? Math.min(tail, withheldFrom) : tail;
         }
         onProgress.run();
+    }
+
+    /** The blocks that it has been given from this offset on count as durable only together with a later one. */
+    void withholdFrom(long offset) {
+        require(durableLength <= offset, "nothing that has counted as durable is withheld");
+        withheldFrom = durableLength < withheldUntil ? withheldFrom : offset;
+        withheldUntil = appendedLength;
     }
 
     @Override
@@ -154,7 +167,8 @@ public final class OpenSegment implements Loglet.Listener {
         return appender.isFailing();
     }
 
+    /** Whether only a cut can make durable what it has been given. */
     public boolean isBroken() {
-        return broken;
+        return broken || (isAwaited() && unconfirmed.isEmpty());
     }
 }

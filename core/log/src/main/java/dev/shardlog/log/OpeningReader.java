@@ -72,7 +72,7 @@ final class OpeningReader {
             return completedFuture(origin);
         }
         return reader.blockAt(stored, stored.length() - 1)
-                .thenApply(last -> last.wasSentInRoll() ? origin : origin.durableUntil(start));
+                .thenApply(last -> RollNote.isEarly(last) ? origin : origin.durableUntil(start));
     }
 
     /** Before 0.5.0, only the blocks themselves show how many make the checkpoint. One more than there are, if it is cut short. */

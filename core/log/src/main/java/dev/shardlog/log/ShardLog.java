@@ -90,11 +90,11 @@ public final class ShardLog {
         this.onReleased = batch -> owner.released(this, batch);
         List<byte[]> opening = opening(inheritance.start());
         // A later takeover must know how many blocks to look for, so an announced segment opens with one.
-        // It takes that segment's start for the end of the one before, so no gap may lie between them.
+        // It takes that segment's start for the end of the one before, so nothing may lie between them.
         boolean isUsed = announcement != null
                 && Destination.of(announcement).equals(first)
                 && opening.size() == 1
-                && inheritance.start() == inheritance.end();
+                && inheritance.followsFromStart();
         this.segmentsOpened = announcement == null || isUsed ? 0 : 1;
         OpenSegment next = open(first, inheritance.start(), opening, inheritance.last, inheritance.start());
         this.state = new LogState.Linking(inheritance.linkTo(next.segment, owner.nowMicros()), next);
@@ -163,9 +163,8 @@ public final class ShardLog {
             return;
         }
         byte[] checkpoint = checkpoints.forNextBatch(queue);
-        byte[] extension = state instanceof LogState.Rolling ? Batch.SENT_IN_ROLL : Batch.NO_EXTENSION;
-        byte[] array =
-                Batch.encode(owner.rules(), stamped, checkpoints.newest(), extension, checkpoint, queue.staged());
+        byte[] array = Batch.encode(
+                owner.rules(), stamped, checkpoints.newest(), state.extension(), checkpoint, queue.staged());
         Batch batch = new Batch(queue.flushed(), current.append((int) (queue.next() - queue.flushed()), array));
         OpenSegment bridged = state.bridged();
         if (bridged != null) {
@@ -220,10 +219,8 @@ public final class ShardLog {
      */
     public void cut(Destination to) {
         require(canCut(), "one link at a time");
-        if (state instanceof LogState.Rolling rolling) {
-            rolling.next().close();
-        }
-        bridge(to, current().durableLength(), durableBytes());
+        state.abandonRoll();
+        cutTo(openAfter(current().durableLength(), to));
     }
 
     /**
@@ -233,7 +230,9 @@ public final class ShardLog {
      */
     public void roll() {
         require(state instanceof LogState.Open, "one link at a time");
-        bridge(Destination.of(segment()), current().appendedLength(), current().bytes());
+        OpenSegment old = current();
+        OpenSegment next = openAfter(old.appendedLength(), Destination.of(old.segment));
+        bridge(Link.ofRoll(old.segment.id(), end(old.appendedLength(), old.bytes()), next.segment), next);
     }
 
     /**
@@ -253,12 +252,10 @@ public final class ShardLog {
         int bytes = Block.sizeOf(blocks);
         return reader.storeInReserve(segment, blocks).thenRun(() -> {
             if (canCut() && current().equals(old) && old.durableUntil() == start) {
-                if (state instanceof LogState.Rolling rolling) {
-                    rolling.next().close();
-                }
+                state.abandonRoll();
                 OpenSegment next = new OpenSegment(segment, bytes, loop.nowNs());
                 carryPending(next);
-                bridge(next, old.durableLength(), durableBytes());
+                cutTo(next);
             }
         });
     }
@@ -275,20 +272,20 @@ public final class ShardLog {
         }
     }
 
-    private long durableBytes() {
-        return current().bytes() - queue.pendingBytesFrom(current().durableUntil());
+    private void cutTo(OpenSegment next) {
+        long bytes = current().bytes() - queue.pendingBytesFrom(current().durableUntil());
+        bridge(new Link(segment().id(), end(current().durableLength(), bytes), next.segment), next);
     }
 
-    private void bridge(Destination to, long length, long bytes) {
+    private OpenSegment openAfter(long length, Destination to) {
         long start = current().segment.positionAfter(length);
-        bridge(open(to, start, opening(start), segment(), current().durableUntil()), length, bytes);
+        return open(to, start, opening(start), segment(), current().durableUntil());
     }
 
-    private void bridge(OpenSegment next, long length, long bytes) {
+    private void bridge(Link link, OpenSegment next) {
         OpenSegment old = current();
-        Link link = new Link(old.segment.id(), end(length, bytes), next.segment);
         become(
-                old.durableLength() < length
+                old.durableLength() < link.end().length()
                         ? new LogState.Rolling(old, link, next)
                         : new LogState.Bridging(old, link, next));
         owner.needsAttention(this);
@@ -486,9 +483,14 @@ public final class ShardLog {
         return queue.next();
     }
 
-    /** How far readers may go in the chain's open segment. Writes past a link that has not committed lie in none yet. */
+    /** How far readers may go in the chain's open segment. Later writes lie in {@link #unlinked}, or in none yet. */
     public Mark mark() {
         return state.markAt(tail());
+    }
+
+    /** The segment that holds the released writes past the {@link #mark}, if every takeover would add it to the chain. */
+    public @Nullable Segment unlinked() {
+        return state.unlinked();
     }
 
     /** The memory held by what is not released. */

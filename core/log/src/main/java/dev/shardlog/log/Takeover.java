@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Or if its first segment, which the chain has announced meanwhile, gets its checkpoint. That names the segment's start,
  * and so the end. A later takeover therefore looks in an announced segment first, and adopts it if it finds that block.
  *
+ * <p>If the open segment ends with a {@link RollNote}, the takeover adopts the segment that it names, unless that has no writes.
+ *
  * <p>A chain from recovered metadata may lack segments, which a {@link ChainRebuild} finds first.
  */
 public final class Takeover {
@@ -117,7 +119,7 @@ public final class Takeover {
     private CompletableFuture<Inheritance> restoreLonger(Segment open, long length, @Nullable String keeper) {
         List<Segment> ended = allButLast(chain.segments());
         if (keeper == null) {
-            return restore(ended, open, length);
+            return restoreOpen(open, length);
         }
         return reader.spares(keeper, open.id().shard(), List.of(new Survey.Left(open.id(), length)))
                 .exceptionally(error -> {
@@ -129,7 +131,29 @@ public final class Takeover {
                         .filter(spare -> spare.id().equals(open.id()))
                         .findFirst()
                         .map(spare -> restore(ended, open.inSpareOf(keeper), spare.length()))
-                        .orElseGet(() -> restore(ended, open, length)));
+                        .orElseGet(() -> restoreOpen(open, length)));
+    }
+
+    private CompletableFuture<Inheritance> restoreOpen(Segment open, long length) {
+        return restore(allButLast(chain.segments()), open, length).thenCompose(found -> {
+            Segment next = found.roll == null || found.end() == open.start() ? null : found.roll.after(open);
+            return next == null ? completedFuture(found) : finishRoll(open, length, next);
+        });
+    }
+
+    /** Whatever was released from the next segment's start on is durable in both. */
+    private CompletableFuture<Inheritance> finishRoll(Segment open, long openLength, Segment next) {
+        Link link = Link.ofRoll(open.id(), new Segment.End(open.offsetOf(next.start()), nowMicros, 0), next);
+        return findTail(reader.loglet(next))
+                .thenCompose(length -> length > next.openingLength()
+                        ? restoreAfter(open, link, length)
+                        : restore(allButLast(chain.segments()), open, openLength));
+    }
+
+    private CompletableFuture<Inheritance> restoreAfter(Segment open, Link link, long length) {
+        List<Segment> ended = new ArrayList<>(allButLast(chain.segments()));
+        ended.add(open.ended(link.end()));
+        return restore(ended, link.next(), length).thenApply(found -> found.adopting(link));
     }
 
     private CompletableFuture<Inheritance> adopt(Segment open, Segment announced, long length) {
@@ -141,10 +165,7 @@ public final class Takeover {
             // The checkpoint of a segment with no writes may not be durable, and the adopted one makes it needless.
             long openLength = start > open.start() || open.checkpointed() ? open.offsetOf(start) : 0;
             Segment next = Segment.open(announced.id(), announced.backend(), announced.placement(), start);
-            Link link = new Link(open.id(), new Segment.End(openLength, nowMicros, 0), next);
-            List<Segment> ended = new ArrayList<>(allButLast(chain.segments()));
-            ended.add(open.ended(link.end()));
-            return restore(ended, next, length).thenApply(found -> found.adopting(link));
+            return restoreAfter(open, new Link(open.id(), new Segment.End(openLength, nowMicros, 0), next), length);
         });
     }
 
@@ -275,6 +296,7 @@ public final class Takeover {
                 found.producers.times().observe(batch.timestamp(), batch.skippedMicros());
                 found.timestamp = Math.max(found.timestamp, batch.timestamp());
             }
+            found.roll = RollNote.in(batches.getLast());
             return replay(found, segment, batches.getLast().next(), end, REPLAY_BYTES);
         });
     }

@@ -102,7 +102,14 @@ class ChainTest {
         assertThat(chain.fate(new SegmentId(0, 2, 0)))
                 .as("from an epoch not seen yet")
                 .isInstanceOf(Fate.Open.class);
-        assertThat(chain.nextEpoch().fate(spare)).isInstanceOf(Fate.Dead.class);
+        Chain deposed = chain.nextEpoch();
+        assertThat(deposed.fate(spare)).as("a takeover may finish a roll to it").isInstanceOf(Fate.Open.class);
+        Segment last = chain.segments().getLast();
+        Segment heirs = Segment.announcement(0, deposed.epoch(), Destination.of(last));
+        assertThat(deposed.nextEpoch().fate(heirs.id())).isInstanceOf(Fate.Dead.class);
+        assertThat(deposed.link(new Link(last.id(), new Segment.End(0, 0, 0), heirs))
+                        .fate(spare))
+                .isInstanceOf(Fate.Dead.class);
         link(2, 1);
         assertThat(chain.fate(spare)).isInstanceOf(Fate.Dead.class);
     }

@@ -384,7 +384,7 @@ class ProducerTableTest {
     void aBatchShowsTheRulesThatItWasLoggedUnder() {
         add(entry(PRODUCER, 1, 0), 4, 10).released();
         byte[] array = Batch.encode(
-                200, new Now(11, 11, 4), 5, Batch.SENT_IN_ROLL, table.checkpoint(5), List.of(entry(PRODUCER, 2, 0)));
+                200, new Now(11, 11, 4), 5, new byte[] {2}, table.checkpoint(5), List.of(entry(PRODUCER, 2, 0)));
         Batch batch = new Batch(5, Block.frame(new SegmentId(0, 1, 2), 6, 1, array));
         List<LogRecord> records = new ArrayList<>();
         batch.decode(0, batch.next(), records);

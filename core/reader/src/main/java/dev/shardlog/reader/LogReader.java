@@ -11,7 +11,6 @@ import dev.shardlog.log.Batch;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.ChainReader;
 import dev.shardlog.log.Gap;
-import dev.shardlog.log.Mark;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Block;
@@ -283,7 +282,7 @@ public final class LogReader implements TailSource {
 
     private void take(Read read, Fetch.Slice slice) {
         long from = read.cursor().from();
-        Segment segment = read.cursor().labelled() ? chainOf(read).covering(from) : null;
+        Segment segment = read.cursor().labelled() ? segmentOf(read, slice) : null;
         long until = !read.cursor().labelled()
                 ? Long.MAX_VALUE
                 : segment == null ? from : ChainReader.readableUntil(segment, slice.mark());
@@ -301,18 +300,29 @@ public final class LogReader implements TailSource {
             batches.clear();
         }
         if (batches.isEmpty()) {
-            readBackend(read, slice.mark());
+            readBackend(read, slice);
         } else {
             require(slice.first() <= from && from < batches.getFirst().next(), "a slice covers its cursor");
             read.page().complete(new Page(from, batches, segment));
         }
     }
 
-    private void readBackend(Read read, @Nullable Mark mark) {
+    /** Past the ends that this node's chain has, the writer may know more: a link may be in doubt, or not have been heard of here. */
+    private @Nullable Segment segmentOf(Read read, Fetch.@Nullable Slice slice) {
+        Chain chain = chainOf(read);
+        Segment known = chain.covering(read.cursor().from());
+        Segment told = slice == null || chain.isRebuilding() ? null : slice.segment();
+        return told != null
+                        && (known == null || (known.end() == null && told.id().compareTo(known.id()) >= 0))
+                ? told
+                : known;
+    }
+
+    private void readBackend(Read read, Fetch.@Nullable Slice slice) {
         Fetch.Cursor cursor = read.cursor();
         Chain chain = chainOf(read);
-        Segment segment = chain.covering(cursor.from());
-        long until = segment == null ? 0 : ChainReader.readableUntil(segment, mark);
+        Segment segment = segmentOf(read, slice);
+        long until = segment == null ? 0 : ChainReader.readableUntil(segment, slice == null ? null : slice.mark());
         Gap gap = chain.gapAt(cursor.from());
         if (gap != null) {
             read.page().completeExceptionally(gap.failure(cursor.shard()));

@@ -193,7 +193,9 @@ final class SegmentPolicy {
             if (log.current().isBroken()
                     || (metadata.reachable()
                             && (isUrgent(owned, log)
-                                    || (hasLedIn(owned, log, wanted.get(), among) && pacer.admits())))) {
+                                    || (hasLedIn(owned, log, wanted.get(), among)
+                                            && !log.isBridging()
+                                            && pacer.admits())))) {
                 owned.lead(null);
                 log.cut(wanted.get());
                 pacer.count(log);
@@ -215,7 +217,7 @@ final class SegmentPolicy {
         }
     }
 
-    /** A link that meets an outage holds up the shard's consumers, and an outage takes a while to show. So it asks first. */
+    /** A link that meets an outage has each write sent twice until that ends, and an outage takes a while to show. So it asks first. */
     private boolean hasMetadataAnswered() {
         if (!metadataAnswered && !askingMetadata) {
             askingMetadata = true;

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.backends.StoredTails;
+import dev.shardlog.log.Mark;
+import dev.shardlog.log.Segment;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.reader.ClaimTails;
 import dev.shardlog.reader.ConfirmTails;
@@ -112,7 +114,19 @@ final class TailServer {
     }
 
     private static long limitFor(Fetch.Cursor cursor, ShardLog log) {
-        return cursor.labelled() ? log.mark().position() : log.tail();
+        return cursor.labelled() && log.unlinked() == null ? log.mark().position() : log.tail();
+    }
+
+    private Fetch.Slice slice(int place, Fetch.Cursor cursor, ShardLog log, TailCache.Run run) {
+        Segment segment = log.unlinked();
+        Mark mark = log.mark();
+        if (segment != null && cursor.from() >= segment.start()) {
+            mark = new Mark(segment.id(), log.tail());
+        } else {
+            segment = metadata.state().shard(cursor.shard()).chain().covering(cursor.from());
+        }
+        boolean isNeeded = cursor.labelled() || run.blocks().length == 0;
+        return new Fetch.Slice(place, mark, isNeeded ? segment : null, run.position(), run.blocks());
     }
 
     private Fetch.News newsFor(Fetch fetch) {
@@ -133,7 +147,7 @@ final class TailServer {
             cache.follow(cursor.shard());
             if (cursor.from() < limitFor(cursor, log) && room > 0) {
                 TailCache.Run run = cache.read(cursor.shard(), cursor.from(), Math.min(room, cursor.maxBytes()));
-                slices.add(new Fetch.Slice(place, log.mark(), run.position(), run.blocks()));
+                slices.add(slice(place, cursor, log, run));
                 room -= run.blocks().length;
             } else if (cursor.from() < log.tail()) {
                 unanswered.add(place);

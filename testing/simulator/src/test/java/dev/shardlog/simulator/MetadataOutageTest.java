@@ -10,7 +10,6 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.log.Segment;
 import dev.shardlog.protocol.ProducerId;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +25,6 @@ class MetadataOutageTest {
     private final Scene scene = new Scene(1, BROKERS);
 
     @Test
-    @KnownBug(id = "hang-7", failsWith = "the consumer has every acknowledged write")
     void consumersGoOnPastARollThatWasDue() {
         SimConsumer consumer = scene.clients.consumer("reader", true).follow();
         scene.call(0).await();

@@ -34,6 +34,7 @@ class ModelTest {
         REBUILT_TAKEOVERS("POSITIONS=2 OWNERS=3 WRITERS=2 CUTS=1 FIRST=CONTRACT LATER=CONTRACT ANNOUNCE REBUILD"),
         BROKERS_TO_OBJECTS("POSITIONS=2 OWNERS=2 WRITERS=1 CUTS=1 FIRST=BROKERS LATER=OBJECTS"),
         OBJECTS_TO_BROKERS("POSITIONS=2 OWNERS=2 WRITERS=1 CUTS=1 FIRST=OBJECTS LATER=BROKERS"),
+        ROLL_ON_BROKERS("POSITIONS=1 OWNERS=2 WRITERS=1 CUTS=1 FIRST=BROKERS LATER=BROKERS"),
         TWO_SEALERS_ON_BROKERS("POSITIONS=2 OWNERS=3 WRITERS=1 CUTS=0 FIRST=BROKERS LATER=CONTRACT"),
         TWO_SEALERS_ON_OBJECTS("POSITIONS=2 OWNERS=3 WRITERS=2 CUTS=1 FIRST=OBJECTS LATER=OBJECTS"),
         WINDOWS("POSITIONS=3 OWNERS=3 WRITERS=1 CUTS=0 FIRST=OBJECTS LATER=CONTRACT WINDOWS");
@@ -62,7 +63,12 @@ class ModelTest {
         "NEW_HALF, TWO_CUTS",
         "MARK_AT_CUT, TWO_CUTS",
         "ROLL_WAIT, TWO_CUTS",
-        "LINK_EPOCH, TWO_CUTS",
+        "FINISHING_ROLLS, TWO_CUTS",
+        "KEEPING_ROLLED, TWO_CUTS",
+        "WITHHOLDING, TWO_CUTS",
+        "SURE_ROLLS, WITHDRAWN_CUTS",
+        "LINK_AFTER_ROLL, ANNOUNCED",
+        "LINK_EPOCH, ANNOUNCED",
         "LINK_ONCE, TWO_CUTS",
         "SEAL, TWO_CUTS",
         "FINAL_REFUSAL, WITHDRAWN_CUTS",
@@ -90,7 +96,12 @@ class ModelTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"BRIDGED_TAKEOVER, BROKERS_TO_OBJECTS", "SECOND_SEGMENT, BROKERS_TO_OBJECTS", "ADOPTION, ANNOUNCED"})
+    @CsvSource({
+        "BRIDGED_TAKEOVER, BROKERS_TO_OBJECTS",
+        "SECOND_SEGMENT, BROKERS_TO_OBJECTS",
+        "ADOPTION, ANNOUNCED",
+        "FINISHED_ROLL, TWO_CUTS"
+    })
     void theSearchReachesTheHardCases(String situation, Bounds bounds) throws Exception {
         assertThat(search(bounds.definitions + " REACH_" + situation, "-O0")).contains("assertion violated");
     }
@@ -141,7 +152,7 @@ class ModelTest {
         }
         spin.addAll(List.of("-a", model.toString()));
         run(spin);
-        run(List.of("gcc", optimisation, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2000", "-o", "pan", "pan.c"));
+        run(List.of("gcc", optimisation, "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-DMEMLIM=2000", "-o", "pan", "pan.c"));
         return run(List.of(folder.resolve("pan").toString(), "-E", "-n"));
     }
 

@@ -1,0 +1,103 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.Wires;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A consumer reads past a link that it has not seen commit. {@link History} checks that each record keeps its segment. */
+class LinkInDoubtTest {
+    private Scene scene;
+    private SimConsumer consumer;
+
+    private void begin(String backend) {
+        scene = new Scene(1, backend);
+        consumer = scene.clients.consumer("reader", true).follow();
+        writeAndRead();
+    }
+
+    private long writeAndRead() {
+        long position = scene.call(0).await().position();
+        scene.until("the consumer has every write", () -> consumer.hasReached(Map.of(0, position + 1)));
+        return position;
+    }
+
+    private Wires.Rule holdNextLink() {
+        Wires.Rule links = scene.holdLinksOf(scene.owner(0));
+        scene.until("a proposed link", () -> links.hits() > 0);
+        return links;
+    }
+
+    private void assertBeginsASegment(long position) {
+        assertThat(scene.verify()).isEqualTo(position + 1);
+        assertThat(scene.shard(0).chain().covering(position).start()).isEqualTo(position);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void aRecordKeepsItsSegmentWhenATakeoverBeatsItsRoll(String backend) {
+        begin(backend);
+        holdNextLink();
+        long position = writeAndRead();
+        String old = scene.owner(0);
+        scene.cluster.node(old).pause();
+        scene.awaitTakeover(0, old);
+        scene.cluster.node(old).resume();
+        assertBeginsASegment(position);
+    }
+
+    @Test
+    void aRecordKeepsItsSegmentWhenABrokerRestartsBeforeItsRollCommits() {
+        begin(BROKERS);
+        Wires.Rule links = holdNextLink();
+        long position = writeAndRead();
+        scene.cluster.reboot("broker-1");
+        scene.runMillis(1500);
+        links.lift();
+        assertBeginsASegment(position);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void aConsumerBehindTheWritersCacheReadsARollInDoubtFromItsBackend(String backend) {
+        scene = new Scene(1, backend);
+        consumer = scene.clients.consumer("reader", true);
+        scene.call(0).await();
+        holdNextLink();
+        scene.cluster
+                .names(Role.METADATA)
+                .forEach(name -> scene.cluster.node(name).kill());
+        for (int write = 0; write < 500; write++) {
+            scene.call(0).await();
+        }
+        consumer.follow();
+        writeAndRead();
+    }
+
+    @Test
+    void aConsumerThatHasNotHeardOfASwitchReadsPastIt() {
+        begin(BROKERS);
+        scene.world
+                .wires()
+                .drop(message -> message.to().equals("reader") && message.from().startsWith("metadata"));
+        scene.switchTo(OBJECTS);
+        writeAndRead();
+    }
+
+    @Test
+    @KnownBug(id = "hang-670", failsWith = "the consumer has every write")
+    void aConsumerReadsPastASwitchInDoubt() {
+        begin(BROKERS);
+        Wires.Rule links = scene.holdLinksOf(scene.owner(0));
+        scene.order(OBJECTS);
+        scene.until("a proposed link", () -> links.hits() > 0);
+        writeAndRead();
+    }
+}
