@@ -83,19 +83,30 @@ final class SegmentPolicy {
                 .or(() -> open == null ? Optional.empty() : reserveOf(open.backend(), shard));
     }
 
+    /**
+     * Where a takeover may announce its first segment. Every later one must seal that, so it lies on the backend that they need
+     * anyway. A shard in mid-switch goes on from there by a cut.
+     */
+    Optional<Destination> toAnnounce(Shard shard) {
+        String last = shard.backend();
+        return destination(shard).filter(place -> place.backend().equals(last)).or(() -> onLastBackend(shard));
+    }
+
     /** The writes that have waited for a takeover in mid-switch should not wait for a cold store too. A lead-in follows. */
     private Optional<Destination> brokersBeingLeft(Shard shard) {
         if (shard.chain().open() == null) {
             return Optional.empty();
         }
         ClusterState state = metadata.state();
-        BackendSpec last = state.backend(shard.backend());
-        boolean isQuicker = last.servedBy() == Role.BROKER
-                && state.backend(shard.target()).servedBy() != Role.BROKER
-                && !last.excluded()
-                && isTrusted(last.name())
-                && fallback.isWorthTrying(last.name());
-        return isQuicker ? placeOn(last.name(), shard) : Optional.empty();
+        boolean isQuicker = state.backend(shard.backend()).servedBy() == Role.BROKER
+                && state.backend(shard.target()).servedBy() != Role.BROKER;
+        return isQuicker ? onLastBackend(shard) : Optional.empty();
+    }
+
+    private Optional<Destination> onLastBackend(Shard shard) {
+        String last = shard.backend();
+        boolean isFit = !metadata.state().backend(last).excluded() && isTrusted(last) && fallback.isWorthTrying(last);
+        return isFit ? placeOn(last, shard) : Optional.empty();
     }
 
     /** A shard may have fallen back from the full backend to a dead one, or the other way round. So its tries are spread over both. */

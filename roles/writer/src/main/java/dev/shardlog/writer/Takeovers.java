@@ -94,7 +94,7 @@ final class Takeovers {
             Shard shard = metadata.state().shard(owned.number);
             if (owned.phase() == OwnedShard.Phase.SEALING
                     && shard.chain().unended().size() == 1) {
-                policy.destination(shard).ifPresent(first -> {
+                policy.toAnnounce(shard).ifPresent(first -> {
                     owned.announcement = Segment.announcement(owned.number, owned.epoch, first);
                     segments.add(owned.announcement);
                 });

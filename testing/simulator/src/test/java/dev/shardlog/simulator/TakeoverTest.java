@@ -192,7 +192,7 @@ class TakeoverTest {
 
     @Test
     void twoEmptiedDisksUnderAnAnnouncedSegmentGiveNoPositionTwice() {
-        Announced at = Announced.on(OBJECTS, BROKERS);
+        Announced at = Announced.on(BROKERS);
         Scene scene = at.scene();
         at.seals().lift();
         scene.call(0).await();
@@ -249,13 +249,11 @@ class TakeoverTest {
         assertThat(scene.verify()).isEqualTo(3);
     }
 
-    /** Only that backend can tell that the segment is empty. */
+    /** Only its own backend can tell that an announced segment is empty, so none may lie on the target of a switch. */
     @Test
-    @KnownBug(id = "hang-27", failsWith = "a takeover")
     void anEmptyAnnouncedSegmentOnADeadBackendHoldsNoTakeover() {
         Announced at = Announced.on(OBJECTS, BROKERS);
         Scene scene = at.scene();
-        assertThat(at.segment().backend()).isEqualTo(BROKERS);
         scene.cluster.node(at.heir()).kill();
         scene.cluster
                 .names(Role.BROKER)
