@@ -18,4 +18,7 @@ The cache keeps a signpost for every 64 batches of a shard, and a read starts fr
 **The first fix left a case.** Three sets of servers of a backend can have loans at once. With three dead and the metadata down too, the backend's other shards took only writes that fit their shares.
 A set that answers no knocks now gets no new loan, and is not among the three (`shardsOnDeadServicesStarveNoOtherOfTheSameBackend`). Each further failure can therefore hold three more loans until its shards move.
 
-**Left.** Three sets that answer knocks and confirm nothing, during an outage of the metadata, still take the loans. Not counting those would let a dead bucket take one loan for every service.
+**So did the second.** Three sets that answered knocks and confirmed nothing, during an outage of the metadata, still took the loans. Simply not counting those would let a dead bucket take one loan for every service.
+A set that would be refused a loan now gets a trial append (`PlaceTrials`), and once it passes, sets that had stalled before it do not count against it.
+The tests are `shardsOnThreeServicesThatAnswerAndStoreNothingStarveNoOther` and, for the bound, `aDeadBucketTakesNoLoanForEachOfItsServices`.
+Each such set costs a trial every 30 s, or one a second at most while it fails them. Its large writes get 429 in the first second of the stall, and during a trial. Servers that pass small appends and swallow large ones can each take a loan.

@@ -36,9 +36,13 @@ public final class Probe implements Loglet.Listener {
         if (placement.isEmpty()) {
             return failedFuture(Failure.retryable("too few of its servers are usable"));
         }
+        return run(loop, backend.loglet(spare, placement.get()), spare, limit);
+    }
+
+    /** The same, on the servers of a loglet that the caller has placed. */
+    public static CompletableFuture<Duration> run(Loop loop, Loglet loglet, SegmentId spare, Duration limit) {
         byte[] payload = new byte[PAYLOAD_BYTES];
         loop.random().nextBytes(payload);
-        Loglet loglet = backend.loglet(spare, placement.get());
         Probe probe = new Probe();
         Loglet.Appender appender = loglet.open(probe);
         long startNs = loop.awakeNs();

@@ -33,11 +33,11 @@ final class Intake {
     private long refusals;
     private long keys;
 
-    Intake(Loop loop, Metadata metadata, OwnedShards shards, Contacts contacts, FeedPacer pacer, WriterTuning tuning) {
+    Intake(Loop loop, Metadata metadata, OwnedShards shards, WriteBudget budget, FeedPacer pacer, WriterTuning tuning) {
         this.loop = loop;
         this.metadata = metadata;
         this.shards = shards;
-        this.budget = new WriteBudget(shards, contacts, tuning.unreleasedBytes());
+        this.budget = budget;
         this.pacer = pacer;
         this.keyLimit = tuning.keys();
         this.send = new Trigger(loop, Duration.ZERO, this::sendNews);

@@ -3,6 +3,7 @@ package dev.shardlog.writer;
 import dev.shardlog.log.Destination;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Placement;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,22 +13,28 @@ import java.util.Map;
  * whoever asks first. Then each shard has an even share of three eighths. An entry that is too large for its shard's share
  * borrows from a 32nd that each place has to itself: the servers that shards write to, or the takeovers. Three places of each
  * backend can have loans at once, so one that is stuck takes nothing from the others. One whose servers have fallen silent gets no
- * new loan, and is not among the three.
+ * new loan, and is not among the three. Nor is one that confirms nothing, for a place that has passed a trial since: whatever has
+ * stopped the one, such as a dead bucket, has then not stopped the other.
  */
 final class WriteBudget {
     private static final int LOAN_PARTS = 32;
     private static final int PLACES_WITH_LOANS = 3;
+    private static final Duration STUCK = Duration.ofSeconds(1);
     private static final Destination TAKEOVERS = new Destination("", new Placement(List.of()));
 
     private final OwnedShards shards;
     private final Contacts contacts;
+    private final PlaceTrials trials;
     private final long limitBytes;
     private final Map<Destination, Long> borrowedBytes = new HashMap<>();
+    /** For how long each place whose loans are stuck has confirmed nothing. */
+    private final Map<Destination, Duration> stalls = new HashMap<>();
 
     /** At least what the shards hold. Recounting them for every request would cost more than it is worth. */
     private long heldBytesAtMost;
 
-    WriteBudget(OwnedShards shards, Contacts contacts, long limitBytes) {
+    WriteBudget(OwnedShards shards, Contacts contacts, PlaceTrials trials, long limitBytes) {
+        this.trials = trials;
         this.contacts = contacts;
         this.shards = shards;
         this.limitBytes = limitBytes;
@@ -38,12 +45,31 @@ final class WriteBudget {
         if (heldBytesAtMost >= limitBytes / 2) {
             heldBytesAtMost = heldBytes();
             borrowedBytes.clear();
+            stalls.clear();
             for (OwnedShard shard : shards.all()) {
                 if (shard.heldBytes() < shareBytes()) {
                     shard.borrowedBytes = 0;
                 } else if (shard.borrowedBytes > 0) {
                     borrowedBytes.merge(lenderOf(shard), shard.borrowedBytes, Long::sum);
+                    if (shard.progress.stalled().compareTo(STUCK) >= 0) {
+                        stalls.put(lenderOf(shard), shard.progress.stalled());
+                    }
                 }
+            }
+        }
+    }
+
+    /** Call it once a tick. It tries the places that stuck loans keep from borrowing, before a write needs that. */
+    void watch() {
+        recountIfShort();
+        if (heldBytesAtMost < limitBytes / 2 || stalls.isEmpty()) {
+            return;
+        }
+        for (OwnedShard shard : shards.all()) {
+            ShardLog log = shard.writableLog();
+            Destination place = lenderOf(shard);
+            if (log != null && !borrowedBytes.containsKey(place) && !isSilent(place) && !hasTurn(place)) {
+                trials.request(log);
             }
         }
     }
@@ -69,12 +95,20 @@ final class WriteBudget {
             return false;
         }
         Long lent = borrowedBytes.get(place);
-        return lent != null
-                ? lent < limitBytes / LOAN_PARTS
-                : borrowedBytes.keySet().stream()
-                                .filter(other -> other.backend().equals(place.backend()) && !isSilent(other))
-                                .count()
-                        < PLACES_WITH_LOANS;
+        return lent != null ? lent < limitBytes / LOAN_PARTS : hasTurn(place);
+    }
+
+    private boolean hasTurn(Destination place) {
+        return borrowedBytes.keySet().stream()
+                        .filter(other -> isRival(other, place))
+                        .count()
+                < PLACES_WITH_LOANS;
+    }
+
+    private boolean isRival(Destination borrower, Destination place) {
+        return borrower.backend().equals(place.backend())
+                && !isSilent(borrower)
+                && !trials.hasPassedWithin(place, stalls.getOrDefault(borrower, Duration.ZERO));
     }
 
     private boolean isSilent(Destination place) {

@@ -69,6 +69,7 @@ public final class Writer {
     private final Linker linker;
     private final DateWatch dates;
     private final FeedPacer pacer;
+    private final WriteBudget budget;
     private final Intake intake;
     private final TailCache cache;
     private final TailServer tails;
@@ -102,7 +103,8 @@ public final class Writer {
         this.linker = new Linker(loop, metadata, shards);
         this.dates = new DateWatch(loop, metadata, shards);
         this.pacer = new FeedPacer(loop, network, metadata, shards, tuning.unreleasedBytes() / 4);
-        this.intake = new Intake(loop, metadata, shards, contacts, pacer, tuning);
+        this.budget = new WriteBudget(shards, contacts, new PlaceTrials(loop, backends), tuning.unreleasedBytes());
+        this.intake = new Intake(loop, metadata, shards, budget, pacer, tuning);
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
         this.sightings = new TailProbe(loop, network, shards);
@@ -235,6 +237,7 @@ public final class Writer {
         intake.expire();
         tables.recount(metadata.state());
         fallback.watch();
+        budget.watch();
         dates.check();
         steer.request();
         List<OwnedShard> stuck = shards.all().stream()

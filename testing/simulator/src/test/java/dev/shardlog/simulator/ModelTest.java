@@ -152,7 +152,17 @@ class ModelTest {
         }
         spin.addAll(List.of("-a", model.toString()));
         run(spin);
-        run(List.of("gcc", optimisation, "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-DMEMLIM=2000", "-o", "pan", "pan.c"));
+        run(List.of(
+                "gcc",
+                optimisation,
+                "-w",
+                "-DSAFETY",
+                "-DNOREDUCE",
+                "-DCOLLAPSE",
+                "-DMEMLIM=2000",
+                "-o",
+                "pan",
+                "pan.c"));
         return run(List.of(folder.resolve("pan").toString(), "-E", "-n"));
     }
 

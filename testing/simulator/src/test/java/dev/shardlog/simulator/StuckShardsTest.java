@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -80,12 +79,25 @@ class StuckShardsTest {
     }
 
     @Test
-    @KnownBug(id = "hang-9", failsWith = "a large write to a healthy shard")
     void shardsOnThreeServicesThatAnswerAndStoreNothingStarveNoOther() {
         assertOthersTakeLargeWrites(
                 3,
                 (scene, service) ->
                         scene.cluster.bucket().hold(call -> call.node().equals(service)));
+    }
+
+    @Test
+    void aDeadBucketTakesNoLoanForEachOfItsServices() {
+        Scene scene = new Scene(1, new SimCluster.Shape(16, 1, 1, 1, 3, 8, 0, Duration.ofDays(1)), OBJECTS);
+        scene.runMillis(6000);
+        scene.cluster.node("metadata-1").kill();
+        scene.cluster.bucket().hold(call -> true);
+        for (int round = 0; round < 4; round++) {
+            scene.clients.allShards().forEach(shard -> scene.app.detach(writeLarge(scene, shard)));
+            scene.runMillis(3000);
+        }
+        assertThat(scene.cluster.condition("writer-1").figures().get("unreleased_bytes"))
+                .isBetween(4L * LARGE_BYTES, 5L * LARGE_BYTES);
     }
 
     private static CompletableFuture<?> writeLarge(Scene scene, int shard) {

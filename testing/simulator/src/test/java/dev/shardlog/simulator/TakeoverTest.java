@@ -14,7 +14,6 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.runtime.Futures;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
