@@ -154,7 +154,8 @@ final class Scatter {
         for (Partition partition : state.layout().partitions()) {
             byReplicas
                     .computeIfAbsent(partition.replicas(), names -> new ArrayList<>())
-                    .add(IndexerMessages.Target.of(partition, shard -> floors[shard]));
+                    .add(IndexerMessages.Target.of(partition, shard -> floors[shard])
+                            .asOf(Refreshes.version(state)));
         }
         return byReplicas.entrySet().stream()
                 .map(set -> new Group(set.getKey(), set.getValue()))

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.messages.IndexerMessages;
@@ -18,6 +19,7 @@ import dev.shardlog.query.routing.Access;
 import dev.shardlog.query.routing.Refresher;
 import dev.shardlog.query.routing.ReplicaSelector;
 import dev.shardlog.query.routing.Tails;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
@@ -66,21 +68,35 @@ public final class SearchClient {
         Refresher refresher = documents.refresher;
         return access.begin()
                 .thenCompose(state -> access.tailsOf(state.shardNumbers()))
-                .thenCompose(tails -> refresher
-                        .reach(tails, ReplicaSelector.PATIENCE)
-                        // Only now is an index that those writes created sure to be in the metadata.
-                        .thenCompose(reached -> access.read(
-                                expression,
-                                token,
-                                (state, indexes) -> indexes.stream()
-                                        .map(index -> Names.nameOf(index.index()))
-                                        .toList()))
-                        .thenCompose(names -> refresher.bind(names, tails).thenApply(bound -> names.size())))
+                .thenCompose(tails -> access.read(Creations::areComplete)
+                        // An index that those writes create may be in the metadata only once they are applied.
+                        .thenCompose(complete -> complete
+                                ? Done.now()
+                                : namesOf(expression, token)
+                                        .handle((names, missing) ->
+                                                List.of(expression).equals(names))
+                                        .thenCompose(isKnown -> isKnown
+                                                ? Done.now()
+                                                : refresher.reach(List.of(), tails, ReplicaSelector.PATIENCE)))
+                        .thenCompose(known -> namesOf(expression, token))
+                        .thenCompose(names -> refresher
+                                .reach(names, tails, ReplicaSelector.PATIENCE)
+                                .thenCompose(reached -> refresher.bind(names, tails))
+                                .thenApply(bound -> names.size())))
                 .thenApply(indexes -> {
                     ObjectNode json = Json.object();
                     putShards(json, access.metadata.state(), indexes);
                     return JsonReply.of(200, json);
                 });
+    }
+
+    private CompletableFuture<List<String>> namesOf(String expression, String token) {
+        return access.read(
+                expression,
+                token,
+                (state, indexes) -> indexes.stream()
+                        .map(index -> Names.nameOf(index.index()))
+                        .toList());
     }
 
     public RejectionFinder rejections() {

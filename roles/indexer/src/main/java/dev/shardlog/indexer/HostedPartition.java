@@ -188,7 +188,7 @@ final class HostedPartition {
             compareOnceSaved(replica);
         }
         if (replica != null) {
-            refreshes.update(around.metadata().state(), replica.searchable());
+            refreshes.update(around.metadata().state(), replica.frontier());
             snapshots.tick(replica);
             noteProgress(replica);
         }

@@ -6,6 +6,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.client.ArchiveWaits;
 import dev.shardlog.cluster.detour.NodeDetourServer;
 import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.files.PageCache;
 import dev.shardlog.indexer.apply.DetailRoom;
@@ -34,6 +35,7 @@ import dev.shardlog.query.messages.ReplayMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.plan.Search;
+import dev.shardlog.query.suggest.Lookup;
 import dev.shardlog.reader.AskApplied;
 import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Condition;
@@ -149,6 +151,7 @@ public final class Indexer {
                         survey,
                         () -> searchable(
                                 survey.targets(),
+                                scopesOf(survey.search()),
                                 survey.evenIfLagging(),
                                 survey.asker().maxStalenessMillis())));
         served.serve(
@@ -157,12 +160,13 @@ public final class Indexer {
                                 search,
                                 () -> searchable(
                                         search.targets(),
+                                        scopesOf(search.search()),
                                         search.evenIfLagging(),
                                         search.asker().maxStalenessMillis()))
                         .thenApply(parts -> unlessDropped(search.search(), parts)));
         served.serve(
                 PinMessages.Open.class,
-                open -> searchable(open.targets(), open.evenIfLagging(), Long.MAX_VALUE)
+                open -> searchable(open.targets(), open.indexes(), open.evenIfLagging(), Long.MAX_VALUE)
                         .thenCompose(replicas -> searches.pin(open, replicas)));
         searches.pins().serveOn(served);
         served.serve(IndexerMessages.Analyze.class, searches::analyze);
@@ -172,6 +176,10 @@ public final class Indexer {
                         asked,
                         () -> searchable(
                                 asked.targets(),
+                                asked.lookups().stream()
+                                        .map(Lookup::index)
+                                        .distinct()
+                                        .toList(),
                                 asked.evenIfLagging(),
                                 asked.asker().maxStalenessMillis())));
         served.serve(
@@ -187,7 +195,8 @@ public final class Indexer {
                                 outcomes -> archive.beforeAnswer(Long.MAX_VALUE).thenApply(archived -> outcomes)));
         served.serve(
                 IndexerMessages.AwaitSearchable.class,
-                asked -> searchable(asked.targets(), true, Long.MAX_VALUE).thenApply(replicas -> Done.DONE));
+                asked -> searchable(asked.targets(), asked.indexes(), true, Long.MAX_VALUE)
+                        .thenApply(replicas -> Done.DONE));
         served.serve(
                 IndexerMessages.HoldShard.class,
                 hold -> hosted.ofShard(hold.shard()).replica().digests().hold(hold.shard()));
@@ -288,8 +297,12 @@ public final class Indexer {
                 holdings.stream().map(holding -> holding.report(state, warm)).toList()));
     }
 
+    private static List<String> scopesOf(Search search) {
+        return search.scopes().stream().map(Search.Scope::index).toList();
+    }
+
     private CompletableFuture<List<Replica>> searchable(
-            List<IndexerMessages.Target> targets, boolean evenIfLagging, long mostStaleMillis) {
+            List<IndexerMessages.Target> targets, List<String> scopes, boolean evenIfLagging, long mostStaleMillis) {
         searched |= warm && !evenIfLagging;
         if (!warm && !evenIfLagging) {
             throw Failure.retryable(around.name() + " is " + WARMING);
@@ -297,9 +310,9 @@ public final class Indexer {
         List<Replica> replicas = targets.stream()
                 .map(target -> hosted.byId(target.partition()).searchable(evenIfLagging, mostStaleMillis))
                 .toList();
+        List<String> names = scopes.stream().map(Names::nameOf).toList();
         return Futures.all(IntStream.range(0, replicas.size())
-                        .mapToObj(i ->
-                                replicas.get(i).awaitSearchable(targets.get(i).floors()))
+                        .mapToObj(i -> replicas.get(i).awaitSearchable(targets.get(i), names))
                         .toList())
                 .thenApply(reached -> replicas);
     }

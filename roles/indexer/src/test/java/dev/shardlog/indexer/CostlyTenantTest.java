@@ -10,10 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.index.analysis.WorkMeter;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.reads.RejectionFinder.Cursor;
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -147,25 +148,21 @@ class CostlyTenantTest {
     }
 
     @Test
-    @KnownBug(id = "hang-304", failsWith = "the work before the answer")
     void aRefreshOfAnotherIndexPassesTheBacklog() {
         assertPassesTheBacklog(rig -> rig.client.refresh("orders", ""));
     }
 
     @Test
-    @KnownBug(id = "hang-304", failsWith = "the work before the answer")
     void soDoesAListOfItsRejections() {
         assertPassesTheBacklog(rig -> rig.client.rejections().page("orders", Cursor.FIRST, 10, ""));
     }
 
     @Test
-    @KnownBug(id = "hang-304", failsWith = "the work before the answer")
     void soDoesItsExport() {
         assertPassesTheBacklog(rig -> rig.client.exports().open("orders", false));
     }
 
     @Test
-    @KnownBug(id = "hang-304", failsWith = "the work before the answer")
     void soDoesItsReplacement() {
         assertPassesTheBacklog(rig -> rig.indexes
                 .delete("orders", true)
@@ -173,7 +170,6 @@ class CostlyTenantTest {
     }
 
     @Test
-    @KnownBug(id = "hang-304", failsWith = "more than [max_staleness] allows")
     void aFreshSearchWaitsForNoOtherIndexsPendingText() {
         Shops shops = new Shops(new Rig(1, 1, 1, 1, 1), CLASSIC, TEXT);
         shops.rig.slowWorkers.put("indexer-1", "invert");
@@ -184,6 +180,31 @@ class CostlyTenantTest {
         for (int n = 0; n < 5; n++) {
             search.run();
         }
+    }
+
+    @Test
+    void whatPassesTheBacklogIsWholeAndLeavesTheCostlyIndexSearchable() {
+        Shops shops = new Shops(new Rig(1, 2, 1, 1, 1), CLASSIC, TEXT);
+        Rig rig = shops.rig;
+        long before = WorkMeter.ofThread().steps();
+        logBacklog(shops);
+        rig.appendAll(List.of(
+                Write.upsert("orders", "1", Shops.json("{'note':'paid'}")), Write.set("orders", "absent", "{}")));
+
+        var _ = shops.persist(() -> rig.client.refresh("orders", ""));
+        for (String indexes : List.of("orders", "orders,shop")) {
+            byte[] paid = Shops.json("{'query':{'match':{'note':'paid'}}}").getBytes(UTF_8);
+            assertThat(Rig.JSON
+                            .readTree(rig.world
+                                    .await(rig.client.searching().count(indexes, new SearchParameters(Map.of()), paid))
+                                    .json())
+                            .get("count")
+                            .longValue())
+                    .isOne();
+        }
+        assertThat(new String(shops.persist(() -> rig.client.rejections().page("orders", Cursor.FIRST, 10, "")).json(), UTF_8))
+                .containsOnlyOnce("absent");
+        assertThat(WorkMeter.ofThread().steps() - before).isLessThan(4 * WorkMeter.MOST_STEPS);
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.indexer.apply.Applier;
 import dev.shardlog.indexer.log.LogSource;
+import dev.shardlog.indexer.segments.Frontier;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
 import java.io.IOException;
@@ -80,6 +81,25 @@ class OvertakingLimitsTest {
         assertThat(store.documents().find("shop", "before")).isNull();
         assertThat(store.documents().find("shop#1", "after")).isNotNull();
         assertThat(applier.rejections(0, 0).count(0, null)).isZero();
+    }
+
+    @Test
+    void aDropOvertakesOnlyTheWritesOfOtherIndexes() throws IOException {
+        rig.await(rig.indexes.delete("shop,events", false));
+        rig.create("shop", "{}");
+        rig.create("other", "{}");
+        List<Write> writes = List.of(
+                Write.upsert("other", "1", "{\"new\":1}"),
+                Drops.of("shop", 0, 1).getFirst(),
+                Write.upsert("shop", "after", "{}"),
+                Write.upsert("shop", "waits", "{\"new\":1}"),
+                Drops.of("shop", 1, 1).getFirst());
+
+        Frontier frontier = apply(true, sliceOf(writes)).standing().frontier();
+        assertThat(store.documents().find("shop#1", "after")).isNotNull();
+        assertThat(frontier.appliedOf("shop"::equals)).containsExactly(3);
+        assertThat(frontier.appliedOf("events"::equals)).containsExactly(5);
+        assertThat(frontier.appliedOf(any -> true)).containsExactly(0);
     }
 
     @Test

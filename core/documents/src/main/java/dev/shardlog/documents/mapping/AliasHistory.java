@@ -7,7 +7,9 @@ import dev.shardlog.protocol.Aliases;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +118,21 @@ public final class AliasHistory {
             return true;
         }
         return !left.isEmpty() && (!left.getFirst().free() || wasUsedBeforeItsPast(state, name));
+    }
+
+    /** The indexes that a name's writes have gone to, and that still exist. Null if not all are known. */
+    public static @Nullable Set<String> everMeant(ClusterState state, String name) {
+        Past past = pastOf(state, name);
+        if (!past.complete()) {
+            return null;
+        }
+        Set<String> indexes = new TreeSet<>(Names.isAlias(state, name) ? Set.of() : Set.of(name));
+        Names.of(state, name).targets().forEach(target -> indexes.add(target.index()));
+        past.targets().stream()
+                .flatMap(target -> Stream.ofNullable(target.index()))
+                .filter(index -> Names.isIndex(state, index))
+                .forEach(indexes::add);
+        return indexes;
     }
 
     /** A name is also free once its index has been deleted. */

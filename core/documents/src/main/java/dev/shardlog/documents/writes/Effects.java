@@ -87,7 +87,7 @@ public final class Effects {
         }
     }
 
-    private static boolean keepsIndexAbsent(Write write, @Nullable Conditions conditions) {
+    static boolean keepsIndexAbsent(Write write, @Nullable Conditions conditions) {
         return write.op() == Op.DELETE
                 && conditions != null
                 && conditions.has(Conditions.KEEP_ABSENT)
@@ -107,36 +107,6 @@ public final class Effects {
 
     public ShardEffects of(Notes notes) {
         return new ShardEffects(notes);
-    }
-
-    /** One write, in its place. */
-    private record Turn(LogRecord record, @Nullable Conditions conditions) {
-        static Turn of(LogRecord record) {
-            return Verdicts.ofRecord(() -> new Turn(record, Conditions.of(record)));
-        }
-
-        Write write() {
-            return record.write();
-        }
-
-        boolean has(int flag) {
-            return conditions != null && conditions.has(flag);
-        }
-
-        boolean keepsIndexAbsent() {
-            return Effects.keepsIndexAbsent(write(), conditions);
-        }
-
-        boolean givesWholeDocument(@Nullable StoredDocument old) {
-            return write().op() == Op.UPSERT || (old == null && has(Conditions.OR_CREATE));
-        }
-
-        Outcome outcome(Outcome.Kind kind, long version, long seqNo, byte[] source) {
-            // The feed of changes takes a deletion's version from its outcome.
-            return conditions == null || (conditions.isCarried() && kind != Outcome.Kind.DELETED)
-                    ? Outcome.ACCEPTED
-                    : new Outcome(kind, version, seqNo, has(Conditions.WITH_SOURCE) ? source : Outcome.NO_DETAIL);
-        }
     }
 
     /** The writes of one shard. */
@@ -171,7 +141,26 @@ public final class Effects {
         public @Nullable Outcome applyEarly(LogRecord record, Consumer<Rejection> later) throws IOException {
             notes.expectDeletions(record.runningMicros());
             unmapped = null;
+            if (record.write().op() == Op.DROP && record.rules() > LogRecord.FIRST_RULES) {
+                return dropEarly(record.write());
+            }
             return needsItsTurn(record) ? null : apply(record, later);
+        }
+
+        /** It needs every earlier write to its index applied. */
+        private @Nullable Outcome dropEarly(Write drop) throws IOException {
+            String scope = notes.scopeOf(drop.index());
+            if (scope == null || Flaws.of(drop, true) != null) {
+                return null;
+            }
+            int generation = Drops.generationOf(drop);
+            if (generation != Names.generationOf(scope)
+                    || generation >= Names.of(state, drop.index()).generation()) {
+                return null;
+            }
+            notes.end(drop.index(), generation);
+            mappings.noteDrop(drop.index(), generation);
+            return Outcome.ACCEPTED;
         }
 
         private static boolean needsItsTurn(LogRecord record) {
@@ -188,6 +177,9 @@ public final class Effects {
         public void finish(LogRecord record, @Nullable Rejection rejection) throws IOException {
             notes.advance(record.runningMicros());
             notes.expectDeletions(record.runningMicros());
+            if (record.write().op() == Op.DROP) {
+                notes.rejections().forget(Names.scope(record.write().index(), Drops.generationOf(record.write())));
+            }
             if (rejection != null) {
                 notes.rejections()
                         .add(

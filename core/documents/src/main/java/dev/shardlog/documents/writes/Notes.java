@@ -159,13 +159,17 @@ public final class Notes {
     public void drop(String name, int generation) throws IOException {
         int present = generationOf(name);
         if (generation >= present) {
-            String scope = Names.scope(name, present);
-            rejections().forget(scope);
-            documents.purge(shard, scope, Documents.EVERYTHING);
-            String id = "generation/" + shard + "/" + name;
-            documents.put(shard, MAPPING, id, new Document(id, generation + 1L, 0, "{}".getBytes(UTF_8)));
-            scopes.remove(name);
+            rejections().forget(Names.scope(name, present));
+            end(name, generation);
         }
+    }
+
+    /** The part of a drop that concerns no other index, and so may come before its turn. Rejections share pages. */
+    void end(String name, int generation) throws IOException {
+        documents.purge(shard, Names.scope(name, generationOf(name)), Documents.EVERYTHING);
+        String id = "generation/" + shard + "/" + name;
+        documents.put(shard, MAPPING, id, new Document(id, generation + 1L, 0, "{}".getBytes(UTF_8)));
+        scopes.remove(name);
     }
 
     /** -1 unless the document was deleted lately, by a write with conditions. */

@@ -62,6 +62,7 @@ public final class IndexStore {
     private long[] opened;
 
     private volatile Tally tally;
+    private volatile Map<String, long[]> unshown = Map.of();
     private volatile long[] searchable;
     private volatile List<StoredSegment> segments = List.of();
     private volatile Set<String> setAside = Set.of();
@@ -280,7 +281,10 @@ public final class IndexStore {
         if (installing() == 0) {
             pending.recount();
         }
-        searchable = shownBelow(applied);
+        unshown = pending.firstUnshown(options.shards());
+        long[] whole = applied.clone();
+        unshown.values().forEach(first -> Arrays.setAll(whole, slot -> Math.min(whole[slot], first[slot])));
+        searchable = whole;
         if (!setAside.equals(shown.setAside())) {
             setAside = Set.copyOf(shown.setAside());
         }
@@ -290,14 +294,9 @@ public final class IndexStore {
                 segments.stream().mapToLong(StoredSegment::bytes).sum());
     }
 
-    /** These positions, or where it is lower, that of the shard's first write whose text is pending. */
-    public long[] shownBelow(long[] applied) {
-        long[] whole = new long[applied.length];
-        Arrays.setAll(
-                whole,
-                slot -> Math.min(
-                        applied[slot], pending.firstUnshown(options.shards().get(slot))));
-        return whole;
+    /** By the name of an index that has pending text, each shard's first write with some. Any thread may call. */
+    public Map<String, long[]> unshown() {
+        return unshown;
     }
 
     /** How many more documents a shard can hold. */

@@ -1,10 +1,13 @@
 package dev.shardlog.index.store;
 
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.internal.hppc.IntLongHashMap;
@@ -20,6 +23,9 @@ final class PendingDocuments {
     static final class Pending {
         final DocumentKey key;
         final int shard;
+        /** Its index's name. */
+        final String index;
+
         Row row;
         byte[] text;
 
@@ -45,6 +51,7 @@ final class PendingDocuments {
         private Pending(DocumentKey key, Row row, byte[] text, long since) {
             this.key = key;
             this.shard = row.shard();
+            this.index = Names.nameOf(row.scope());
             this.row = row;
             this.text = text;
             this.since = since;
@@ -62,8 +69,8 @@ final class PendingDocuments {
     private final Map<DocumentKey, Pending> byKey = new LinkedHashMap<>();
     private final Set<Pending> notes = new LinkedHashSet<>();
 
-    /** By shard, the least {@link Pending#since}. */
-    private final IntLongHashMap oldest = new IntLongHashMap();
+    /** By index and shard, the least {@link Pending#since}. */
+    private final Map<String, IntLongHashMap> oldest = new HashMap<>();
 
     private boolean oldestIsStale;
     private long bytes;
@@ -90,8 +97,19 @@ final class PendingDocuments {
             notes.add(pending);
         }
         count(pending, 1);
-        oldest.put(pending.shard, Math.min(since, firstUnshown(pending.shard)));
+        noteSince(pending);
         return pending;
+    }
+
+    private void noteSince(Pending pending) {
+        if (pending.since < oldestBeside(pending)) {
+            oldest.computeIfAbsent(pending.index, first -> new IntLongHashMap()).put(pending.shard, pending.since);
+        }
+    }
+
+    private long oldestBeside(Pending pending) {
+        IntLongHashMap byShard = oldest.get(pending.index);
+        return byShard == null ? NEVER : byShard.getOrDefault(pending.shard, NEVER);
     }
 
     /** @param text null if it is the same */
@@ -132,7 +150,7 @@ final class PendingDocuments {
     }
 
     private void noteLeaving(Pending pending) {
-        oldestIsStale |= pending.since != NEVER && pending.since <= oldest.getOrDefault(pending.shard, NEVER);
+        oldestIsStale |= pending.since != NEVER && pending.since <= oldestBeside(pending);
     }
 
     private void count(Pending pending, int sign) {
@@ -141,20 +159,22 @@ final class PendingDocuments {
         frozenBytes += pending.frozen ? sign * pending.bytes() : 0;
     }
 
-    /** Views show every write of the shard below this position, which moves on only by a {@link #recount}. */
-    long firstUnshown(int shard) {
-        return oldest.getOrDefault(shard, NEVER);
+    /** By index, for each of these shards, a position below which views show every write. It moves on only by a {@link #recount}. */
+    Map<String, long[]> firstUnshown(List<Integer> shards) {
+        Map<String, long[]> first = new HashMap<>();
+        oldest.forEach((index, byShard) -> first.put(
+                index,
+                shards.stream()
+                        .mapToLong(shard -> byShard.getOrDefault(shard, NEVER))
+                        .toArray()));
+        return first;
     }
 
     void recount() {
         if (oldestIsStale) {
             oldestIsStale = false;
             oldest.clear();
-            for (Pending pending : byKey.values()) {
-                if (pending.since < oldest.getOrDefault(pending.shard, NEVER)) {
-                    oldest.put(pending.shard, pending.since);
-                }
-            }
+            byKey.values().forEach(this::noteSince);
         }
     }
 

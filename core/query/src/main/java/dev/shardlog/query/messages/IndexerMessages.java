@@ -81,8 +81,17 @@ public final class IndexerMessages {
      * A partition to search.
      *
      * @param floors for each of its shards, a position below which every write must be reflected
+     * @param version of the metadata whose refreshes gave them, or 0
      */
-    public record Target(int partition, long[] floors) {
+    public record Target(int partition, long[] floors, long version) {
+        public Target(int partition, long[] floors) {
+            this(partition, floors, 0);
+        }
+
+        public Target asOf(long metadataVersion) {
+            return new Target(partition, floors, metadataVersion);
+        }
+
         public static Target of(Partition partition, IntToLongFunction floorOfShard) {
             return new Target(
                     partition.id(),
@@ -92,9 +101,9 @@ public final class IndexerMessages {
         }
     }
 
-    /** Answered once a search of these targets would not have to wait, even if the replica lags. */
+    /** Answered once a search of these targets would not have to wait, even if the replica lags. No names stand for all indexes. */
     @WireName("indexer.await-searchable")
-    public record AwaitSearchable(List<Target> targets) implements Request<Done> {}
+    public record AwaitSearchable(List<Target> targets, List<String> indexes) implements Request<Done> {}
 
     /**
      * Whom a search is for, and what it may cost in memory, as the heap counts it.

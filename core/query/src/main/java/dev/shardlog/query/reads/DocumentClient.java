@@ -226,6 +226,6 @@ public final class DocumentClient {
     public CompletableFuture<Done> reveal(List<String> indexes, List<Ack> acks, Duration patience) {
         Map<Integer, Long> tails = new TreeMap<>();
         acks.forEach(ack -> tails.merge(ack.shard(), ack.position() + 1, Math::max));
-        return refresher.reach(tails, patience).thenCompose(reached -> refresher.bind(indexes, tails));
+        return refresher.reach(indexes, tails, patience).thenCompose(reached -> refresher.bind(indexes, tails));
     }
 }

@@ -1,6 +1,7 @@
 package dev.shardlog.query.routing;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.query.messages.IndexerMessages;
@@ -45,13 +46,15 @@ public final class Refresher {
         this.indexers = new ReplicaSelector(access, access.network);
     }
 
-    /** Completes once replicas of these shards can search every write below these tails. It changes nothing. */
-    public CompletableFuture<Done> reach(Map<Integer, Long> tails, Duration patience) {
+    /** Completes once replicas of these shards can search every write to these names below these tails. No names stand for all. It changes nothing. */
+    public CompletableFuture<Done> reach(Collection<String> names, Map<Integer, Long> tails, Duration patience) {
         return access.persist(patience, () -> {
             ClusterState state = access.metadata.state();
+            List<String> indexes = Refreshes.boundBy(state, names);
             List<CompletableFuture<Done>> groups = new ArrayList<>();
             targetsByReplicas(state, tails)
-                    .forEach((replicas, targets) -> groups.add(new Quorum(state, replicas, targets).ask()));
+                    .forEach((replicas, targets) -> groups.add(
+                            new Quorum(state, replicas, new IndexerMessages.AwaitSearchable(targets, indexes)).ask()));
             return Futures.all(groups).thenApply(all -> Done.DONE);
         });
     }
@@ -73,9 +76,19 @@ public final class Refresher {
         nextTails.clear();
         nextIndexes.clear();
         nextCommit = null;
-        committing = access.persist(() -> Refreshes.raise(access.metadata, indexes, tails))
-                .thenApply(state -> Done.DONE);
+        committing = access.persist(
+                () -> access.metadata.sync().thenCompose(state -> commit(Refreshes.raising(state, indexes, tails))));
         return committing;
+    }
+
+    /** Floors that come to bind every index must have been reached by every index. */
+    private CompletableFuture<Done> commit(Command.Put raising) {
+        Map<Integer, Long> common = Refreshes.commonIn(raising);
+        return raising.writes().isEmpty()
+                ? Done.now()
+                : (common.isEmpty() ? Done.now() : reach(List.of(), common, Duration.ZERO))
+                        .thenCompose(reached -> access.metadata.commit(raising).exceptionally(Access::retryConflict))
+                        .thenApply(state -> Done.DONE);
     }
 
     private static Map<List<String>, List<IndexerMessages.Target>> targetsByReplicas(
@@ -103,9 +116,9 @@ public final class Refresher {
         private int reached;
         private int failed;
 
-        Quorum(ClusterState state, List<String> replicas, List<IndexerMessages.Target> targets) {
+        Quorum(ClusterState state, List<String> replicas, IndexerMessages.AwaitSearchable request) {
             this.replicas = replicas;
-            this.request = new IndexerMessages.AwaitSearchable(targets);
+            this.request = request;
             for (String name : replicas) {
                 Member member = state.members().get(name);
                 if (member != null && member.up()) {

@@ -1,12 +1,9 @@
 package dev.shardlog.query.routing;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Stored;
-import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.runtime.Wire;
 import java.util.Arrays;
 import java.util.Collection;
@@ -15,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,9 +36,11 @@ public final class Refreshes {
         return highestOf(state, indexes.stream().map(OF_INDEX::concat).toList());
     }
 
-    /** By shard, for a search of all indexes. */
-    public static long[] highest(ClusterState state) {
-        return highestOf(state, state.values(OF_INDEX).keySet());
+    /** The names of those that have floors of their own. */
+    public static List<String> indexes(ClusterState state) {
+        return state.values(OF_INDEX).keySet().stream()
+                .map(key -> key.substring(OF_INDEX.length()))
+                .toList();
     }
 
     public static boolean hasOwnFloors(ClusterState state, String index) {
@@ -54,20 +55,32 @@ public final class Refreshes {
                 .orElse(0);
     }
 
-    /** One attempt to raise the floors of these indexes to these tails. Losing to another refresh is a transient failure. */
-    static CompletableFuture<ClusterState> raise(Metadata metadata, List<String> indexes, Map<Integer, Long> tails) {
-        return metadata.sync()
-                .thenCompose(state -> {
-                    Command.Put put = raising(state, indexes, tails);
-                    return put.writes().isEmpty() ? completedFuture(state) : metadata.commit(put);
-                })
-                .exceptionally(Access::retryConflict);
+    /** The indexes that writes to these names may have gone to. None stands for all. */
+    static List<String> boundBy(ClusterState state, Collection<String> names) {
+        Set<String> indexes = new TreeSet<>();
+        for (String name : names) {
+            Set<String> meant = AliasHistory.everMeant(state, name);
+            if (meant == null) {
+                return List.of();
+            }
+            indexes.addAll(meant);
+        }
+        return indexes.size() > MOST_INDEXES ? List.of() : List.copyOf(indexes);
     }
 
-    private static Command.Put raising(ClusterState state, List<String> indexes, Map<Integer, Long> tails) {
-        // An alias may have stood for any index when the writes were logged.
-        boolean bindsAll =
-                indexes.size() > MOST_INDEXES || indexes.stream().anyMatch(name -> Names.isAlias(state, name));
+    /** By shard, the floors that a command sets for every index. It is empty if those stay. */
+    static Map<Integer, Long> commonIn(Command.Put raising) {
+        byte[] common = raising.writes().get(COMMON);
+        long[] floors = common == null ? new long[0] : Wire.decode(common, long[].class);
+        return IntStream.range(0, floors.length)
+                .boxed()
+                .collect(Collectors.toMap(shard -> shard, shard -> floors[shard]));
+    }
+
+    /** Raises the floors of what these names have stood for to these tails. It conflicts with another refresh. */
+    static Command.Put raising(ClusterState state, List<String> names, Map<Integer, Long> tails) {
+        List<String> indexes = boundBy(state, names);
+        boolean bindsAll = indexes.isEmpty() && !names.isEmpty();
         Map<String, byte[]> writes = new TreeMap<>();
         for (String key : bindsAll
                 ? List.of(COMMON)

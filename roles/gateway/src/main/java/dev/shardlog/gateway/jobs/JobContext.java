@@ -100,7 +100,7 @@ record JobContext(
                 .tailsOf(state().shardNumbers())
                 .thenCompose(tails -> documents
                         .refresher
-                        .reach(tails, ReplicaSelector.PATIENCE)
+                        .reach(List.of(index), tails, ReplicaSelector.PATIENCE)
                         .thenCompose(reached -> documents.refresher.bind(List.of(index), tails)));
     }
 

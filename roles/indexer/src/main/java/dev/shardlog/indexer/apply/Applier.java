@@ -12,6 +12,7 @@ import dev.shardlog.documents.writes.DoubtLog;
 import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.documents.writes.Rejection;
 import dev.shardlog.documents.writes.RejectionLog;
 import dev.shardlog.index.store.IndexScan;
 import dev.shardlog.index.store.IndexStore;
@@ -57,23 +58,6 @@ public final class Applier {
             return positions[slot] < slice.next();
         }
     }
-
-    /**
-     * @param full whether writes have to wait for a segment
-     * @param installing whether another round would install more
-     * @param installed whether this one has finished with a segment
-     */
-    public record Standing(
-            long[] searchable,
-            Frontier frontier,
-            long pendingBytes,
-            long unfrozenBytes,
-            long changedBytes,
-            long changedRowBytes,
-            boolean full,
-            boolean installing,
-            boolean installed,
-            Congestion.Level congestion) {}
 
     /**
      * @param waiting whether some shard waits for the metadata
@@ -157,9 +141,9 @@ public final class Applier {
         }
     }
 
-    private void requireAtPositions() throws IOException {
+    private void requireInOrder(boolean hasSkipped) throws IOException {
         requireWhole();
-        if (overtaking.hasSkipped()) {
+        if (hasSkipped) {
             throw Failure.retryable("some writes of partition " + partition.id() + " wait for their turn");
         }
     }
@@ -263,7 +247,7 @@ public final class Applier {
     private Frontier frontier() {
         long[] reached = new long[positions.length];
         Arrays.setAll(reached, this::frontierOf);
-        return new Frontier(reached, store.shownBelow(reached), overtaking.skippedIndexes(), overtaking.bytes());
+        return new Frontier(reached, overtaking.skippedFrom(positions), store.unshown(), overtaking.bytes());
     }
 
     private boolean isSpent() {
@@ -414,9 +398,7 @@ public final class Applier {
             return new IndexerMessages.Found(false, null, -1, positions[slot]);
         }
         boolean exists = mappings.find(state, scope) != null;
-        boolean isHeld = exists
-                ? overtaking.holdsBack(slot, name, id)
-                : overtaking.skippedIndexes().contains(name);
+        boolean isHeld = exists ? overtaking.holdsBack(slot, name, id) : overtaking.hasSkipped(name);
         Document document = store.documents().find(scope, id);
         long deleted = document == null ? notes.get(slot).notedDeletion(scope, id) : -1;
         return new IndexerMessages.Found(exists, document, deleted, isHeld ? positions[slot] : frontierOf(slot));
@@ -445,7 +427,7 @@ public final class Applier {
 
     /** Captures an index as it is now, for reading on another worker. */
     public Scan scan(String scope) throws IOException {
-        requireAtPositions();
+        requireInOrder(overtaking.hasSkipped(Names.nameOf(scope)));
         for (Notes each : notes) {
             if (!scope.equals(each.scopeOf(Names.nameOf(scope)))) {
                 throw Failure.retryable("[" + Names.nameOf(scope) + "] is being deleted");
@@ -453,7 +435,7 @@ public final class Applier {
         }
         return new Scan(
                 new IndexScan(store, partition.shards(), scope),
-                positions.clone(),
+                frontier().applied(),
                 store.pendingBytes() + store.changedRowBytes());
     }
 
@@ -471,6 +453,11 @@ public final class Applier {
         });
     }
 
+    /** In order, the rejections of such indexes that are not on record yet. They lie beyond those that are. */
+    public List<Rejection> earlyRejections(int slot, Predicate<String> names) {
+        return overtaking.rejections(slot, names);
+    }
+
     public DoubtLog doubts(int slot) throws IOException {
         requireWhole();
         return notes.get(slot).doubts();
@@ -482,7 +469,7 @@ public final class Applier {
 
     /** Captures all that has been applied. The result writes it as a checkpoint, on another worker. */
     public Callable<IndexStore.Pin> capture() throws IOException {
-        requireAtPositions();
+        requireInOrder(overtaking.hasSkipped());
         return whole(() -> {
             for (Notes each : notes) {
                 each.save();
@@ -493,7 +480,7 @@ public final class Applier {
 
     /** Captures a shard as it is now, for hashing on another worker. */
     public ShardDigest capture(int slot) throws IOException {
-        requireAtPositions();
+        requireInOrder(overtaking.hasSkipped());
         return store.digest(partition.shards().get(slot));
     }
 }

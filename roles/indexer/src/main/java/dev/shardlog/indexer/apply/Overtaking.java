@@ -2,19 +2,22 @@ package dev.shardlog.indexer.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.documents.writes.Rejection;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +39,12 @@ final class Overtaking {
     /** The positions from which the writes to one index are skipped: all of them, and those of some ids. */
     private static final class Skipped {
         final Map<String, Long> ids = new HashMap<>();
+        final long first;
         long all = NEVER;
+
+        Skipped(long first) {
+            this.first = first;
+        }
     }
 
     /** One shard's writes up to its frontier. */
@@ -45,7 +53,9 @@ final class Overtaking {
         final Map<String, Skipped> indexes = new HashMap<>();
 
         /** By position. They go on record in their turn. */
-        final Map<Long, Rejection> rejections = new HashMap<>();
+        final Map<Long, Rejection> rejections = new TreeMap<>();
+        /** By name, its last drop that came early. Its rejections are forgotten only in its turn. */
+        final Map<String, Long> drops = new HashMap<>();
 
         long frontier;
 
@@ -93,13 +103,40 @@ final class Overtaking {
         return stretch == null ? position : stretch.frontier;
     }
 
-    /** The names of those with a write that has been skipped. */
-    Set<String> skippedIndexes() {
-        return !hasSkipped()
-                ? Set.of()
-                : stretches.values().stream()
-                        .flatMap(stretch -> stretch.indexes.keySet().stream())
-                        .collect(Collectors.toSet());
+    boolean hasSkipped(String index) {
+        return stretches.values().stream().anyMatch(stretch -> stretch.indexes.containsKey(index));
+    }
+
+    /** By the name of an index with a skipped write, for shards at these positions, the first position that it may lack. */
+    Map<String, long[]> skippedFrom(long[] positions) {
+        Map<String, long[]> from = new HashMap<>();
+        stretches.forEach((slot, stretch) -> stretch.indexes.forEach((index, skipped) -> {
+            long[] bySlot = from.computeIfAbsent(
+                    index, first -> Arrays.stream(positions).map(any -> NEVER).toArray());
+            bySlot[slot] = Math.max(positions[slot], skipped.first);
+        }));
+        return from;
+    }
+
+    /** Those of such indexes that wait for their turn, up to the first skipped write of any. */
+    List<Rejection> rejections(int slot, Predicate<String> names) {
+        Stretch stretch = stretches.get(slot);
+        if (stretch == null) {
+            return List.of();
+        }
+        if (stretch.drops.keySet().stream().anyMatch(names)) {
+            throw Failure.retryable("the rejections of a deleted index have not been forgotten yet");
+        }
+        long below = stretch.indexes.entrySet().stream()
+                .filter(index -> names.test(index.getKey()))
+                .mapToLong(index -> index.getValue().first)
+                .min()
+                .orElse(NEVER);
+        return stretch.rejections.values().stream()
+                .map(each -> new Rejection(
+                        each.shard(), each.position(), Names.nameOf(each.index()), each.id(), each.reason()))
+                .filter(each -> each.position() < below && names.test(each.index()))
+                .toList();
     }
 
     /**
@@ -126,9 +163,10 @@ final class Overtaking {
             return null;
         }
         List<Rejection> rejected = new ArrayList<>();
-        Outcome outcome = begun == null ? null : effects.applyEarly(record, rejected::add);
-        boolean isNext =
-                begun == null || !begun.indexes.containsKey(record.write().index());
+        String index = record.write().index();
+        boolean isNext = begun == null || !begun.indexes.containsKey(index);
+        boolean drops = record.write().op() == Op.DROP;
+        Outcome outcome = begun == null || (drops && !isNext) ? null : effects.applyEarly(record, rejected::add);
         if (outcome == null && patient && isNext && effects.mayPlanEarly(record)) {
             return null;
         }
@@ -136,6 +174,10 @@ final class Overtaking {
         if (outcome == null || (!rejected.isEmpty() && rejectionBytes >= mostBytes)) {
             skip(stretch, record);
             return null;
+        }
+        if (drops) {
+            stretch.drops.put(index, record.position());
+            indexBytes += bytesOf(index);
         }
         for (Rejection rejection : rejected) {
             stretch.rejections.put(record.position(), rejection);
@@ -146,7 +188,7 @@ final class Overtaking {
 
     /** Skips the write at the frontier, and all later ones to its index. */
     void skipIndex(int slot, LogRecord record) {
-        Skipped skipped = skippedOf(pass(slot, record), record.write().index());
+        Skipped skipped = skippedOf(pass(slot, record), record);
         skipped.all = Math.min(skipped.all, record.position());
     }
 
@@ -156,14 +198,15 @@ final class Overtaking {
         return stretch;
     }
 
-    private Skipped skippedOf(Stretch stretch, String index) {
+    private Skipped skippedOf(Stretch stretch, LogRecord record) {
+        String index = record.write().index();
         indexBytes += stretch.indexes.containsKey(index) ? 0 : bytesOf(index);
-        return stretch.indexes.computeIfAbsent(index, first -> new Skipped());
+        return stretch.indexes.computeIfAbsent(index, first -> new Skipped(record.position()));
     }
 
     private void skip(Stretch stretch, LogRecord record) {
         Write write = record.write();
-        Skipped skipped = skippedOf(stretch, write.index());
+        Skipped skipped = skippedOf(stretch, record);
         if (write.op() == Op.DROP || idBytes >= mostBytes) {
             skipped.all = record.position();
         } else {
@@ -184,7 +227,9 @@ final class Overtaking {
 
     /** Does what such a write has left for its turn. */
     void finish(int slot, Effects.ShardEffects effects, LogRecord record) throws IOException {
-        effects.finish(record, requireNonNull(stretches.get(slot)).rejections.remove(record.position()));
+        Stretch stretch = requireNonNull(stretches.get(slot));
+        stretch.drops.remove(record.write().index(), record.position());
+        effects.finish(record, stretch.rejections.remove(record.position()));
     }
 
     /** Whether a document may lack a write below the frontier. */

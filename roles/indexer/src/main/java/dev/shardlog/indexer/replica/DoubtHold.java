@@ -80,6 +80,7 @@ public final class DoubtHold {
         if (known == null || known.isCompletedExceptionally()) {
             known = replica.onceApplied(
                     new long[shards.size()],
+                    index -> true,
                     () -> applier.doubts(shards.indexOf(shard)).list(index -> true));
             if (replica.hasCaughtUp()) {
                 byShard.put(shard, known);

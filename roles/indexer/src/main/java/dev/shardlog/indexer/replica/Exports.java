@@ -3,6 +3,7 @@ package dev.shardlog.indexer.replica;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.store.IndexScan;
@@ -85,7 +86,8 @@ public final class Exports {
 
     public CompletableFuture<ExportMessages.Opened> open(ExportMessages.Open asked, Replica replica) {
         long[] floors = asked.target().floors();
-        CompletableFuture<Applier.Scan> scanned = replica.onceApplied(floors, () -> List.of(replica))
+        CompletableFuture<Applier.Scan> scanned = replica.onceApplied(
+                        floors, Names.nameOf(asked.scope())::equals, () -> List.of(replica))
                 .thenCompose(applied -> DoubtHold.passAll(applied, List.of(asked.scope())))
                 .thenCompose(passed -> replica.scan(floors, asked.scope()));
         return scanned.thenApply(scan -> {

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Counts and lists the rejections of one replica that the log still holds, and its doubts. It lives on the loop. */
 public final class RejectionReader {
@@ -70,13 +71,14 @@ public final class RejectionReader {
     public CompletableFuture<RejectionMessages.Counts> count(
             RejectionMessages.Kind kind, long[] floors, List<String> indexes) {
         ClusterState state = around.metadata().state();
-        return replica.onceApplied(floors, () -> {
+        return replica.onceApplied(floors, anyOf(indexes), () -> {
             long[] counts = new long[floors.length];
             for (int slot = 0; slot < counts.length; slot++) {
                 long head = state.shard(partition.shards().get(slot)).chain().head();
                 counts[slot] = kind == RejectionMessages.Kind.DOUBTS
                         ? applier.doubts(slot).list(anyOf(indexes)).size()
-                        : applier.rejections(slot, head).count(head, indexes.equals(ALL) ? null : anyOf(indexes));
+                        : applier.rejections(slot, head).count(head, indexes.equals(ALL) ? null : anyOf(indexes))
+                                + applier.earlyRejections(slot, anyOf(indexes)).size();
             }
             return new RejectionMessages.Counts(counts);
         });
@@ -86,7 +88,7 @@ public final class RejectionReader {
         int slot = partition.shards().indexOf(request.shard());
         long[] floors = new long[partition.shards().size()];
         floors[slot] = request.tail();
-        return replica.onceApplied(floors, () -> listNow(slot, request))
+        return replica.onceApplied(floors, anyOf(request.indexes()), () -> listNow(slot, request))
                 .thenCompose(found -> withIds(new ArrayList<>(found), 0))
                 .thenApply(RejectionMessages.Listed::new);
     }
@@ -100,11 +102,13 @@ public final class RejectionReader {
         }
         Chain chain = around.metadata().state().shard(request.shard()).chain();
         long head = chain.head();
+        long from = Math.max(head, request.from());
+        Predicate<String> names = anyOf(request.indexes());
         // The id of a write in a gap is lost with it.
-        return applier
-                .rejections(slot, head)
-                .list(Math.max(head, request.from()), anyOf(request.indexes()), request.limit())
-                .stream()
+        return Stream.concat(
+                        applier.rejections(slot, head).list(from, names, request.limit()).stream(),
+                        applier.earlyRejections(slot, names).stream().filter(each -> each.position() >= from))
+                .limit(request.limit())
                 .map(each -> each.id() == null && chain.gapAt(each.position()) != null ? withId(each, "") : each)
                 .toList();
     }

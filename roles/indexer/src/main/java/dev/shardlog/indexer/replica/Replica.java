@@ -4,6 +4,7 @@ import static dev.shardlog.indexer.replica.FileGuard.done;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoredSegment;
@@ -12,6 +13,7 @@ import dev.shardlog.indexer.apply.DetailRoom;
 import dev.shardlog.indexer.apply.Feeds;
 import dev.shardlog.indexer.apply.RecentOutcomes;
 import dev.shardlog.indexer.apply.Round;
+import dev.shardlog.indexer.apply.Standing;
 import dev.shardlog.indexer.apply.Waiters;
 import dev.shardlog.indexer.apply.WaitingGets;
 import dev.shardlog.indexer.apply.WantedOutcomes;
@@ -36,10 +38,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -119,7 +122,7 @@ public final class Replica implements LocalCopy {
         this.applied = store.positions();
         this.searchable = store.searchable();
         this.committed = applied;
-        this.frontier = new Frontier(applied, searchable, Set.of(), 0);
+        this.frontier = new Frontier(applied, Map.of(), store.unshown(), 0);
         this.bufferBytes = bufferBytes;
         this.duties = new Duties(false, false, false, false, 0, 1, applied);
         this.waiters = new Waiters(loop, around.name());
@@ -208,7 +211,7 @@ public final class Replica implements LocalCopy {
                     applying = false;
                     long[] before = unread();
                     applied = progress.positions();
-                    Applier.Standing standing = progress.standing();
+                    Standing standing = progress.standing();
                     searchable = standing.searchable();
                     frontier = standing.frontier();
                     boolean moved = !Arrays.equals(before, unread());
@@ -343,39 +346,36 @@ public final class Replica implements LocalCopy {
         return new OutcomeReader(loop, this, workers.apply(), applier, outcomes, waiters).collect(wanted);
     }
 
-    /** Runs a task on the apply worker, once every write below these positions has been applied. */
-    <T> CompletableFuture<T> onceApplied(long[] floors, Callable<T> task) {
+    /** Runs a task on the apply worker, once every write below these positions to an index with such a name has been applied. */
+    <T> CompletableFuture<T> onceApplied(long[] floors, Predicate<String> names, Callable<T> task) {
         feeds.hurry(applied, floors);
-        return waiters.until(() -> Positions.reach(applied, floors)).thenCompose(reached -> run(workers.apply(), task));
+        return waiters.until(() -> Positions.reach(frontier.appliedOf(names), floors))
+                .thenCompose(reached -> run(workers.apply(), task));
     }
 
     /** What it has in memory of a shard's changes. */
     public CompletableFuture<ChangeMessages.Page> changes(ChangeMessages.Read asked) {
         long[] floors = new long[applied.length];
         floors[slotOf(asked.shard())] = asked.until();
-        return onceApplied(floors, () -> applier.changes(around.name(), asked));
+        feeds.hurry(applied, floors);
+        return waiters.until(() -> Positions.reach(applied, floors))
+                .thenCompose(reached -> run(workers.apply(), () -> applier.changes(around.name(), asked)));
     }
 
     /** The caller closes it. */
     CompletableFuture<Applier.Scan> scan(long[] floors, String scope) {
-        return onceApplied(floors, () -> applier.scan(scope));
+        return onceApplied(floors, Names.nameOf(scope)::equals, () -> applier.scan(scope));
     }
 
     public RejectionReader rejections() {
         return rejections;
     }
 
-    /** Completes once searches reflect every write below these positions. */
-    public CompletableFuture<Done> awaitSearchable(long[] floors) {
-        indexing.hurry(floors);
-        return waiters.until(() -> Positions.reach(searchable, floors));
-    }
-
-    /** The same for the writes to some indexes, which need not wait for the new fields of others. */
-    public CompletableFuture<Done> awaitSearchable(long[] floors, List<String> indexes) {
-        indexing.hurry(floors);
-        return waiters.until(() -> Positions.reach(
-                Collections.disjoint(frontier.skippedIndexes(), indexes) ? frontier.searchable() : searchable, floors));
+    /** Completes once searches of the indexes with these names, or of all if there are none, reflect the target's floors. */
+    public CompletableFuture<Done> awaitSearchable(IndexerMessages.Target target, List<String> names) {
+        indexing.hurry(target.floors());
+        return waiters.until(() -> frontier.shows(
+                target, names, partition.shards(), around.metadata().state()));
     }
 
     @Override

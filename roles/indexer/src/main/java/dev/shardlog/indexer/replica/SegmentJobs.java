@@ -4,6 +4,7 @@ import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.index.store.Width;
 import dev.shardlog.indexer.apply.Applier;
+import dev.shardlog.indexer.apply.Standing;
 import dev.shardlog.indexer.resources.FieldMemory;
 import dev.shardlog.indexer.resources.IndexerContext;
 import dev.shardlog.indexer.resources.IndexerMemory;
@@ -122,7 +123,7 @@ public final class SegmentJobs {
     }
 
     /** Hears how the store stands after a round of applying. */
-    void update(Applier.Standing standing) {
+    void update(Standing standing) {
         unfrozenBytes = standing.unfrozenBytes();
         if (unfrozenBytes > 0) {
             refreshSoon.request();

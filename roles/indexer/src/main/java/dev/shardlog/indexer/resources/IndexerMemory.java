@@ -3,8 +3,8 @@ package dev.shardlog.indexer.resources;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
-import dev.shardlog.indexer.apply.Applier;
 import dev.shardlog.indexer.apply.RecentSources;
+import dev.shardlog.indexer.apply.Standing;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.HeapPool;
 import dev.shardlog.runtime.Loop;
@@ -202,7 +202,7 @@ public final class IndexerMemory {
         }
 
         /** @param otherBytes its pages of the log, and its outcomes */
-        public void update(Applier.Standing standing, long otherBytes) {
+        public void update(Standing standing, long otherBytes) {
             pendingBytes = standing.pendingBytes();
             pending.hold(pendingBytes);
             counted.hold(standing.changedBytes() + otherBytes);

@@ -6,6 +6,7 @@ import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.indexer.replica.Replica;
 import dev.shardlog.indexer.segments.Frontier;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -42,17 +43,15 @@ final class Staleness {
         long millis = replica.lag().stalenessMillis();
         List<String> indexes = scopes.stream().map(Names::nameOf).toList();
         Frontier frontier = replica.frontier();
-        boolean lagsInOthers = frontier.hasSkipped() && Collections.disjoint(frontier.skippedIndexes(), indexes);
+        boolean lagsInOthers = frontier.hasSkipped()
+                && Collections.disjoint(frontier.skippedFrom().keySet(), indexes);
         if (millis <= mostMillis || (replica.lag().isLagging() && !lagsInOthers)) {
             return completedFuture(millis);
         }
         List<Integer> shards = replica.partition().shards();
         return log.tails(shards)
                 .thenCompose(tails -> replica.awaitSearchable(
-                        shards.stream()
-                                .mapToLong(shard -> Access.tailIn(tails, shard))
-                                .toArray(),
-                        indexes))
+                        IndexerMessages.Target.of(replica.partition(), shard -> Access.tailIn(tails, shard)), indexes))
                 .thenApply(reached -> 0L)
                 .exceptionally(error -> {
                     var _ = Failure.of(error);

@@ -24,6 +24,7 @@ import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.index.store.StoreOptions;
 import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.indexer.apply.Applier;
+import dev.shardlog.indexer.apply.Standing;
 import dev.shardlog.indexer.log.LogSource;
 import dev.shardlog.indexer.resources.IndexerTuning;
 import dev.shardlog.protocol.Entry;
@@ -65,7 +66,7 @@ final class SteadyCopy {
     private final ExecutorService pool = Executors.newCachedThreadPool();
     private final List<Job> jobs = new ArrayList<>();
     private Future<?> checkpointing = CompletableFuture.completedFuture(null);
-    private Applier.Standing standing;
+    private Standing standing;
     private long nowNs;
     private long refreshedNs;
     private long savedNs;
