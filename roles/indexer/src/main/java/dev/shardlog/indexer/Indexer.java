@@ -198,6 +198,16 @@ public final class Indexer {
                 asked -> searchable(asked.targets(), asked.indexes(), true, Long.MAX_VALUE)
                         .thenApply(replicas -> Done.DONE));
         served.serve(
+                IndexerMessages.AwaitApplied.class,
+                asked -> hosted.byId(asked.target().partition())
+                        .replica()
+                        .onceApplied(
+                                asked.target().floors(),
+                                name -> asked.indexes().isEmpty()
+                                        || asked.indexes().contains(name),
+                                () -> Done.DONE)
+                        .thenCompose(applied -> archive.beforeAnswer(Long.MAX_VALUE)));
+        served.serve(
                 IndexerMessages.HoldShard.class,
                 hold -> hosted.ofShard(hold.shard()).replica().digests().hold(hold.shard()));
         served.serve(

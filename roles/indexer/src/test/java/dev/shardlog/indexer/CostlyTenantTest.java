@@ -7,11 +7,16 @@ import static dev.shardlog.indexer.Shops.synonyms;
 import static dev.shardlog.indexer.Shops.upsert;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.index.analysis.WorkMeter;
+import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.reads.RejectionFinder.Cursor;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -135,21 +140,35 @@ class CostlyTenantTest {
                 .toList());
     }
 
-    /** Repeats a request until it is answered, behind a backlog and a write to {@code orders}. */
-    private static void assertPassesTheBacklog(Function<Rig, CompletableFuture<?>> request) {
+    /** Sends a request once, behind a backlog and a write to {@code orders}, and gives the work that was done before its answer. */
+    private static long assertPassesTheBacklog(Function<Rig, CompletableFuture<?>> request) {
         Shops shops = new Shops(new Rig(1, 1, 1, 1, 1), CLASSIC, TEXT);
         long before = WorkMeter.ofThread().steps();
         logBacklog(shops);
         shops.rig.appendAll(List.of(Write.upsert("orders", "1", Shops.json("{'note':'paid'}"))));
-        var _ = shops.persist(() -> request.apply(shops.rig).thenApply(answer -> true));
-        assertThat(WorkMeter.ofThread().steps() - before)
-                .as("the work before the answer")
-                .isLessThan(2 * WorkMeter.MOST_STEPS);
+        assertThatNoException().as("the answer").isThrownBy(() -> shops.rig.world.await(request.apply(shops.rig)));
+        long work = WorkMeter.ofThread().steps() - before;
+        assertThat(countNow(shops.rig, "shop", "{}"))
+                .as("what is applied of the backlog")
+                .isLessThan(100);
+        return work;
+    }
+
+    private static long countNow(Rig rig, String indexes, String body) {
+        return rig.await(rig.client
+                        .searching()
+                        .count(
+                                indexes,
+                                new SearchParameters(Map.of()),
+                                Shops.json(body).getBytes(UTF_8)))
+                .get("count")
+                .longValue();
     }
 
     @Test
     void aRefreshOfAnotherIndexPassesTheBacklog() {
-        assertPassesTheBacklog(rig -> rig.client.refresh("orders", ""));
+        assertThat(assertPassesTheBacklog(rig -> rig.client.refresh("orders", "")))
+                .isLessThan(2 * WorkMeter.MOST_STEPS);
     }
 
     @Test
@@ -170,6 +189,53 @@ class CostlyTenantTest {
     }
 
     @Test
+    void soDoesAChangeOfItsMapping() {
+        assertPassesTheBacklog(rig -> {
+            rig.appendAll(List.of(upsert("last", "{'f':" + DASHES + "}")));
+            return rig.indexes.extend(
+                    "orders", Shops.json("{'dynamic':'strict'}").getBytes(UTF_8));
+        });
+    }
+
+    @Test
+    @KnownBug(id = "hang-304", failsWith = "what is applied of the backlog")
+    void soDoesASnapshot() {
+        Shops shops = new Shops(new Rig(1, 1, 1, 1, 1), CLASSIC, TEXT);
+        shops.rig.slowWorkers.put("indexer-1", "invert");
+        logBacklog(shops);
+        assertThat(shops.rig.document("orders", "1")).isNull();
+        shops.noSnapshots.lift();
+        Partition partition = shops.rig.state.layout().partitions().getFirst();
+        shops.rig.world.runUntil(
+                Duration.ofHours(1), "a snapshot", () -> Snapshot.of(shops.rig.state, partition) != null);
+        assertThat(countNow(shops.rig, "shop", "{}"))
+                .as("what is applied of the backlog")
+                .isLessThan(1000);
+    }
+
+    @Test
+    void aChangeOfTheCostlyIndexsMappingOvertakesNoneOfItsWrites() {
+        Shops shops = new Shops(new Rig(1, 1, 1, 1, 1), CLASSIC, TEXT);
+        shops.rig.appendAll(IntStream.range(0, 200)
+                .mapToObj(n -> upsert("id-" + n, "{'f':" + DASHES + "}"))
+                .toList());
+        shops.rig.appendAll(List.of(upsert("last", "{'size':'large'}"), Write.upsert("orders", "1", "{}")));
+
+        var _ = shops.persist(() -> shops.rig
+                .indexes
+                .extend(
+                        "shop",
+                        Shops.json("{'properties':{'size':{'type':'long'}}}").getBytes(UTF_8))
+                .handle((changed, refused) -> {
+                    if (refused != null && Failure.of(refused).isTransient()) {
+                        throw Failure.of(refused);
+                    }
+                    return true;
+                }));
+        assertThat(shops.documents()).isEqualTo(201);
+    }
+
+    @Test
     void aFreshSearchWaitsForNoOtherIndexsPendingText() {
         Shops shops = new Shops(new Rig(1, 1, 1, 1, 1), CLASSIC, TEXT);
         shops.rig.slowWorkers.put("indexer-1", "invert");
@@ -177,6 +243,8 @@ class CostlyTenantTest {
                 () -> shops.rig.await(shops.rig.client.searching().count("orders", Shops.FRESH, "{}".getBytes(UTF_8)));
         search.run();
         logBacklog(shops);
+        // Until the log has been read, any of it might be for this index.
+        assertThat(shops.rig.document("orders", "1")).isNull();
         for (int n = 0; n < 5; n++) {
             search.run();
         }
@@ -193,16 +261,13 @@ class CostlyTenantTest {
 
         var _ = shops.persist(() -> rig.client.refresh("orders", ""));
         for (String indexes : List.of("orders", "orders,shop")) {
-            byte[] paid = Shops.json("{'query':{'match':{'note':'paid'}}}").getBytes(UTF_8);
-            assertThat(Rig.JSON
-                            .readTree(rig.world
-                                    .await(rig.client.searching().count(indexes, new SearchParameters(Map.of()), paid))
-                                    .json())
-                            .get("count")
-                            .longValue())
+            assertThat(countNow(rig, indexes, "{'query':{'match':{'note':'paid'}}}"))
                     .isOne();
         }
-        assertThat(new String(shops.persist(() -> rig.client.rejections().page("orders", Cursor.FIRST, 10, "")).json(), UTF_8))
+        assertThat(new String(
+                        shops.persist(() -> rig.client.rejections().page("orders", Cursor.FIRST, 10, ""))
+                                .json(),
+                        UTF_8))
                 .containsOnlyOnce("absent");
         assertThat(WorkMeter.ofThread().steps() - before).isLessThan(4 * WorkMeter.MOST_STEPS);
     }

@@ -42,8 +42,8 @@ final class Stores {
     static IndexStore open(Rig rig, Directory disk, long mostDocuments, List<Integer> shards) throws IOException {
         CheckedFolder folder = new CheckedFolder(disk, new PageCache(1 << 20));
         String cluster = rig.state.settings().id();
-        if (IndexStore.exists(folder)) {
-            IndexStore.verify(folder, cluster, shards);
+        if (IndexFiles.exists(folder)) {
+            IndexFiles.verify(folder, cluster, shards);
         }
         Mappings mappings = new Mappings();
         return IndexStore.open(

@@ -53,8 +53,13 @@ public final class IndexFiles {
         };
     }
 
-    /** See {@link IndexStore#verify}. */
-    static void verify(CheckedFolder folder, String clusterId, List<Integer> shards) throws IOException {
+    /** Whether the folder has a checkpoint, or an index of an earlier release. */
+    public static boolean exists(CheckedFolder folder) throws IOException {
+        return !Checkpoint.namesIn(folder).isEmpty() || OldIndex.exists(folder);
+    }
+
+    /** Throws unless the newest checkpoint is of these shards, and every byte of it verifies. Deletes all else. */
+    public static void verify(CheckedFolder folder, String clusterId, List<Integer> shards) throws IOException {
         List<String> all = Checkpoint.namesIn(folder);
         Set<String> names = new HashSet<>();
         if (all.isEmpty()) {

@@ -95,17 +95,7 @@ public final class IndexStore {
         return options.pendingBytes() / 4;
     }
 
-    /** Whether the folder has a checkpoint, or an index of an earlier release. */
-    public static boolean exists(CheckedFolder folder) throws IOException {
-        return !Checkpoint.namesIn(folder).isEmpty() || OldIndex.exists(folder);
-    }
-
-    /** Throws unless the newest checkpoint is of these shards, and every byte of it verifies. Deletes all else. */
-    public static void verify(CheckedFolder folder, String clusterId, List<Integer> shards) throws IOException {
-        IndexFiles.verify(folder, clusterId, shards);
-    }
-
-    /** Opens a folder that is empty or has been {@linkplain #verify verified}. An earlier release's index is migrated first. */
+    /** Opens a folder that is empty or has been {@linkplain IndexFiles#verify verified}. An earlier release's index is migrated first. */
     public static IndexStore open(CheckedFolder folder, StoreOptions options) throws IOException {
         List<String> names = Checkpoint.namesIn(folder);
         if (!names.isEmpty()) {

@@ -73,8 +73,8 @@ final class Copy {
 
     private void open() throws IOException {
         CheckedFolder folder = new CheckedFolder(disk, new PageCache(1 << 20));
-        if (IndexStore.exists(folder)) {
-            IndexStore.verify(folder, "test", shards);
+        if (IndexFiles.exists(folder)) {
+            IndexFiles.verify(folder, "test", shards);
         } else {
             IndexFiles.keepOnly(folder, Set.of());
         }

@@ -105,6 +105,10 @@ public final class IndexerMessages {
     @WireName("indexer.await-searchable")
     public record AwaitSearchable(List<Target> targets, List<String> indexes) implements Request<Done> {}
 
+    /** Answered once the writes to these indexes below a target's floors have been applied. No names stand for all indexes. */
+    @WireName("indexer.await-applied")
+    public record AwaitApplied(Target target, List<String> indexes) implements Request<Done> {}
+
     /**
      * Whom a search is for, and what it may cost in memory, as the heap counts it.
      *

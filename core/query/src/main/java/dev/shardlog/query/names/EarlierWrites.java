@@ -86,7 +86,7 @@ final class EarlierWrites {
                 BEFORE_READING,
                 () -> access.loop.detach(access.tailsOf(access.metadata.state().shardNumbers())
                         .thenCompose(tails -> new Scan(index, matters, tails, result).start())));
-        access.loop.when(documents.awaitApplied(), result::complete, result::completeExceptionally);
+        access.loop.when(documents.awaitApplied(List.of(index)), result::complete, result::completeExceptionally);
         access.loop.after(result, reading::cancel);
         return result;
     }

@@ -214,12 +214,13 @@ public final class DocumentClient {
 
     /** Completes once every write acknowledged before the call has been applied somewhere. */
     public CompletableFuture<Done> awaitApplied() {
+        return awaitApplied(List.of());
+    }
+
+    /** The same for the writes to these indexes. */
+    public CompletableFuture<Done> awaitApplied(List<String> indexes) {
         return access.tailsOf(access.metadata.state().shardNumbers())
-                .thenCompose(tails -> outcomes.awaitApplied(new TreeMap<>(tails)
-                        .entrySet().stream()
-                                .filter(tail -> tail.getValue() > 0)
-                                .map(tail -> new Ack(tail.getKey(), tail.getValue() - 1, 0))
-                                .toList()));
+                .thenCompose(tails -> outcomes.awaitApplied(indexes, tails));
     }
 
     /** Makes every later search of these indexes reflect these writes, unless replicas take longer than this to get there. */

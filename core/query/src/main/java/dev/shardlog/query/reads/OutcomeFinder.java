@@ -71,15 +71,18 @@ final class OutcomeFinder {
                                 question.take(answer, outcomes) ? Done.now() : askEach(question, outcomes, 0)));
     }
 
-    /** Completes once some replica of each shard has applied these writes. */
-    CompletableFuture<Done> awaitApplied(List<Ack> acks) {
-        return following(
-                acks,
-                IntStream.range(0, acks.size()).boxed().toList(),
-                WantedSources.NONE,
-                access.loop.nowNs() + ReplicaSelector.PATIENCE.toNanos(),
-                question -> replicas.any(question.replicas, again -> question.request)
-                        .thenApply(answer -> Done.DONE));
+    /** Completes once some replica has applied every write to these indexes below these tails. The last one's outcome would not show that, since it may overtake. */
+    CompletableFuture<Done> awaitApplied(List<String> indexes, Map<Integer, Long> tails) {
+        return access.persist(() -> Futures.all(access.metadata.state().layout().partitions().stream()
+                        .filter(partition ->
+                                partition.shards().stream().anyMatch(shard -> Access.tailIn(tails, shard) > 0))
+                        .map(partition -> replicas.any(
+                                partition.replicas(),
+                                again -> new IndexerMessages.AwaitApplied(
+                                        IndexerMessages.Target.of(partition, shard -> Access.tailIn(tails, shard)),
+                                        indexes)))
+                        .toList()))
+                .thenApply(applied -> Done.DONE);
     }
 
     /** Asks about some of the acks until a deadline, and divides them anew whenever the layout has changed. */

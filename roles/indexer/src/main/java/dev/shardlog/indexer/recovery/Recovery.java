@@ -184,7 +184,7 @@ public final class Recovery {
         }
         return onFiles(() -> {
                     CheckedFolder files = folder();
-                    return IndexStore.exists(files)
+                    return IndexFiles.exists(files)
                             ? Optional.of(open(verified(files, state), options(state, fields::admitOwn), null))
                             : Optional.<Opened>empty();
                 })
@@ -409,7 +409,7 @@ public final class Recovery {
 
     /** A replay takes long and may meet a hole, so files that might yet open wait until the whole log has been read. */
     private CompletableFuture<Opened> fromLog(ClusterState state, @Nullable String passedOver) {
-        return onFiles(() -> IndexStore.exists(folder()))
+        return onFiles(() -> IndexFiles.exists(folder()))
                 .thenCompose(hasFiles -> hasFiles ? log.readAll() : Done.now())
                 .thenCompose(sound -> startEmpty(state, passedOver));
     }
@@ -440,7 +440,7 @@ public final class Recovery {
     }
 
     private CheckedFolder verified(CheckedFolder files, ClusterState state) throws IOException {
-        IndexStore.verify(files, state.settings().id(), partition.shards());
+        IndexFiles.verify(files, state.settings().id(), partition.shards());
         return files;
     }
 

@@ -180,7 +180,7 @@ final class ScratchCopy {
             throws IOException {
         try {
             if (base != null) {
-                IndexStore.verify(folder, options.clusterId(), options.shards());
+                IndexFiles.verify(folder, options.clusterId(), options.shards());
             }
             return IndexStore.open(folder, options);
         } catch (IOException | RuntimeException trouble) {

@@ -347,7 +347,7 @@ public final class Replica implements LocalCopy {
     }
 
     /** Runs a task on the apply worker, once every write below these positions to an index with such a name has been applied. */
-    <T> CompletableFuture<T> onceApplied(long[] floors, Predicate<String> names, Callable<T> task) {
+    public <T> CompletableFuture<T> onceApplied(long[] floors, Predicate<String> names, Callable<T> task) {
         feeds.hurry(applied, floors);
         return waiters.until(() -> Positions.reach(frontier.appliedOf(names), floors))
                 .thenCompose(reached -> run(workers.apply(), task));

@@ -19,6 +19,7 @@ import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.files.DeferringFolder;
 import dev.shardlog.index.files.DiskFolder;
 import dev.shardlog.index.files.PageCache;
+import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
 import dev.shardlog.index.store.StoreOptions;
@@ -84,8 +85,8 @@ final class SteadyCopy {
         CheckedFolder folder = new CheckedFolder(
                 new DeferringFolder(new DiskFolder(Files.createDirectories(path))),
                 new PageCache(tuning.cacheBytes() / 4));
-        if (IndexStore.exists(folder)) {
-            IndexStore.verify(folder, "bench", all);
+        if (IndexFiles.exists(folder)) {
+            IndexFiles.verify(folder, "bench", all);
         }
 
         this.costs = costs;
