@@ -25,7 +25,7 @@ A write's outcome rests on its own document, but for these:
 |---|---|
 | The sweep of expired deletions | It happens only in order, since a skipped write may need the note |
 | The record of rejections | An early rejection is kept in memory, and recorded in its turn |
-| A drop | It is always skipped, with all later writes to its name |
+| A drop | It is skipped, with all later writes to its name, if an earlier one is |
 | The shard's limit of documents | Overtaking stops while any order could reach it |
 | The doubts of 0.2.0's writes | Those writes are always skipped |
 | A gap that appears below the frontier | The replica opens its checkpoint again |

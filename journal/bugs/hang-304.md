@@ -1,6 +1,6 @@
 # hang-304: a costly index does not fall behind alone
 
-**Open,** but for one part. **Found by** a tester, a model, who tried the fix of [hang-200](hang-200.md) with one `_append` of 14 MB of costly documents.
+**Open in part;** the end says which. **Found by** a tester, a model, who tried the fix of [hang-200](hang-200.md) with one `_append` of 14 MB of costly documents.
 
 ## Fixed
 
@@ -8,17 +8,28 @@ A shop with 600 KB of synonyms got 500 for two of its first three writes. Buildi
 `Congestion` now leaves out what an index's first such write in a backlog spends on building. Later ones count, since analysers that do not fit the cache are a real cost.
 `CostlyTenantTest.buildingItsAnalyserOnceMakesNoIndexCostly` fails without that, and the tester's three writes got 201. It costs one more build before such an index is skipped.
 
-## Open
+A replica then learned to say how far it has come for each index (`Frontier`):
 
-The causes come from reading. No fix was built: each could give a wrong answer or an unbounded backlog, and there was no time to have one tested.
+| For another index | Cause | Fix |
+|---|---|---|
+| `_refresh` got 503, and `refresh=true` 500 | A refresh and a search's floors named no index | Both do. A refresh through an alias binds what the alias has stood for, where it bound every index |
+| `max_staleness=0` could get 503 | A search waited for any index's pending text | The store keeps the first pending position of each index |
+| `/_log/rejections` got 503 | An early write's rejection goes on record only in its turn | Those that wait are listed too |
+| Exports waited | The store is at no one position | An index with no skipped write is at the frontier |
+| A deleted index's name could not be used again | A drop never overtook | It overtakes other indexes. Its rejections are forgotten in its turn, since they share pages |
+| A change of its mapping got 503 | It waited for every write | It waits for its own index's. That showed [loss-695](loss-695.md) |
+
+**Tests.** Those of `CostlyTenantTest` that ask to pass the backlog. Four could not pass as they were first written. Three bounded the work at 50 of the backlog's 2,000 documents, but work takes no simulated time, so one pause
+of a replica's caller covered more. They now allow 100, and the request may no longer be repeated. The fourth asked for a fresh search before the log could have been read.
+
+**Cost,** unmeasured. One lookup for each pending document, and a copy of the positions of each index with pending text in each round.
+
+## Open
 
 | For another index | Cause | What a fix needs |
 |---|---|---|
+| Snapshots, cleanup, digests and the feed of changes wait | The store is at no one position | Checkpoints that record what was skipped |
 | `_bulk` gets 429 | Writers pace by the shard's position, which stays at the first skipped write | Pacing by index. Pacing by the frontier would leave the costly feed with no limit |
-| `_refresh` gets 503, and `refresh=true` 500 | `AwaitSearchable` and a search's floors name no index | Both must. But `_refresh` resolves its names only after the wait, and old floors are merged into those that bind every index |
-| `max_staleness=0` can get 503 | `IndexStore.shownBelow` stops at any index's pending text | The first pending position of each index |
-| `/_log/rejections` gets 503 | An early write's rejection goes on record only in its turn | To list those that `Overtaking` holds too |
-| Snapshots, cleanup, exports and digests wait | The store is at no one position | Checkpoints that record what was skipped |
-| A deleted index's name cannot be used again | A drop never overtakes | Drops out of turn |
+| A refresh waits once 32 indexes have floors beyond the backlog | The oldest floors are merged into those that bind every index | Floors for every index |
 
-**Tests.** Those of `CostlyTenantTest` that are marked with this id. The pacing has none: only the tester's script has shown it. Nor have snapshots and cleanup, which wait for the same reason as an export.
+`CostlyTenantTest.soDoesASnapshot` is expected to fail. The other two have no test.

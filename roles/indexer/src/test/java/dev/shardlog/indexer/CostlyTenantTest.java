@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.index.analysis.WorkMeter;
 import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.protocol.Write;
@@ -183,9 +184,13 @@ class CostlyTenantTest {
 
     @Test
     void soDoesItsReplacement() {
-        assertPassesTheBacklog(rig -> rig.indexes
-                .delete("orders", true)
-                .thenCompose(deleted -> rig.indexes.create("orders", "{}".getBytes(UTF_8))));
+        assertPassesTheBacklog(rig -> {
+            rig.commit(Creations.complete(rig.state));
+            return rig.indexes
+                    .delete("orders", true)
+                    .thenCompose(deleted -> rig.indexes.create("orders", "{}".getBytes(UTF_8)))
+                    .thenCompose(created -> rig.client.refresh("orders", ""));
+        });
     }
 
     @Test

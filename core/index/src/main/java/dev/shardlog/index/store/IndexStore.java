@@ -272,9 +272,7 @@ public final class IndexStore {
             pending.recount();
         }
         unshown = pending.firstUnshown(options.shards());
-        long[] whole = applied.clone();
-        unshown.values().forEach(first -> Arrays.setAll(whole, slot -> Math.min(whole[slot], first[slot])));
-        searchable = whole;
+        searchable = PendingDocuments.shownBelow(applied, unshown);
         if (!setAside.equals(shown.setAside())) {
             setAside = Set.copyOf(shown.setAside());
         }

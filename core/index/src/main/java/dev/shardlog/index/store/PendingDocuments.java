@@ -170,6 +170,13 @@ final class PendingDocuments {
         return first;
     }
 
+    /** These positions, or where it is lower, the first that some index does not show. */
+    static long[] shownBelow(long[] applied, Map<String, long[]> unshown) {
+        long[] whole = applied.clone();
+        unshown.values().forEach(first -> Arrays.setAll(whole, slot -> Math.min(whole[slot], first[slot])));
+        return whole;
+    }
+
     void recount() {
         if (oldestIsStale) {
             oldestIsStale = false;
