@@ -3,6 +3,7 @@ package dev.shardlog.index.store;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.index.sources.DocumentKey;
 import dev.shardlog.index.sources.Row;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
