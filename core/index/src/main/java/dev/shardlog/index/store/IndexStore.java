@@ -81,7 +81,7 @@ public final class IndexStore {
                 options.mappings(),
                 options.mostDocuments() / options.shards().size());
         this.builder = new SegmentBuilder(files, columns);
-        this.rules = new MergeRules(options.mostFieldsInMerge(), slackBytes());
+        this.rules = new MergeRules(options.mostFieldsInMerge(), options.slackBytes());
         this.planner = new SegmentPlanner(files, builder, table, shown, pending, options.mostFieldsInMerge(), rules);
         this.jobs = new DueJobs(this, options, table, shown, rules, planner);
         this.checkpoints = new Checkpoints(files, options.clusterId());
@@ -89,10 +89,6 @@ public final class IndexStore {
         this.searchable = opened;
         this.tally = new Tally(opened, 0, 0);
         options.shards().forEach(shard -> table.setCount(shard, 0));
-    }
-
-    private long slackBytes() {
-        return options.pendingBytes() / 4;
     }
 
     /** Opens a folder that is empty or has been {@linkplain IndexFiles#verify verified}. An earlier release's index is migrated first. */
@@ -473,7 +469,7 @@ public final class IndexStore {
 
     /** Whether those files are a good part of the disk. Any thread may call. */
     public boolean wouldCheckpointFreeMuch() {
-        return savedAndDroppedBytes.get() > Math.max(slackBytes(), tally.bytes() / 8);
+        return savedAndDroppedBytes.get() > Math.max(options.slackBytes(), tally.bytes() / 8);
     }
 
     /** Captures a shard as it is now, for hashing on another thread. */

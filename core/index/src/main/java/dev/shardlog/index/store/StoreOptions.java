@@ -67,4 +67,8 @@ public record StoreOptions(
     public long batchBytes() {
         return Math.max(LEAST_BATCH_BYTES, changedBytes / 2);
     }
+
+    long slackBytes() {
+        return pendingBytes / 4;
+    }
 }
