@@ -27,6 +27,13 @@ A tester's reading found that a shard which had fallen back from full brokers to
 **Quotas.** Ceph and MinIO refuse with 403 and 400, which did not count as full, so no shard cut to a checkpoint. In simulation 20 KB of room then freed none of 64 shards, and with those errors taken for a full store it freed all
 (`S3ErrorsTest`, whose cases all fail without those codes, and `aBucketWithAQuotaNeedsOnlyALittleRoom`). No real store with a quota was tried.
 
+**A disk that another program has filled** (0.6.0). A broker keeps an empty data file of 8 MiB (`ReserveFile`). If a checkpoint finds no room, a second journal overwrites that file in place, and keeps it open while the disk is full.
+Such a checkpoint is confirmed even if its receipt finds no room, since a takeover insists on a checkpoint that the chain records.
+`aShorterRetentionFreesDisksThatAnotherProgramHasFilled` fails without it, and `writesGoOnInTheRoomThatCleanupFrees…` adds restarts. It costs 8 MiB on each broker.
+
+The first version kept the file on every broker with a block, and broke six tests of which files a nearly empty broker keeps. It is now kept only beside over 512 MiB of log, twice the free space that writes need.
+So a smaller broker still waits for the operator, as does one on a file system that copies on write, or one that restarts between two of the cuts. It was tried only in the simulator.
+
 ## What is left
 
 Cleanup needs a little room that is not there. Each case has a test in `FullOfOpenSegmentsTest` that is expected to fail, and ends once the operator makes room.
@@ -34,5 +41,4 @@ Cleanup needs a little room that is not there. Each case has a test in `FullOfOp
 | Case | Why it is not fixed |
 |---|---|
 | A bucket is at its quota, and no segment has ended | A spare object, deleted on need, would give the room; the simulation above stood in for one. It was not built: nothing keeps other services and indexers from taking that room first |
-| Another program has filled the disk, and no segment has ended | The same with a spare file, where that program takes the room. Not tried |
 | The next snapshot is larger than the tenth of a bundled store that the log leaves (a tester's find) | Nothing bounds a snapshot by the log. Lending it the reserve would add only 128 MiB, and starve checkpoints and fences. Cleanup without a snapshot would leave an indexer's unsynced files as the last copy. Not tried |

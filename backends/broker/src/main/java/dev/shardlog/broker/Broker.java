@@ -8,6 +8,7 @@ import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
@@ -112,12 +113,24 @@ public final class Broker {
             }
         }
         request.closed().forEach(gate::seal);
+        byte[] joined = kept.size() == blocks.size() ? request.blocks() : Block.join(kept);
         loop.when(
-                store.write(kept.size() == blocks.size() ? request.blocks() : Block.join(kept), kept)
-                        .thenCompose(done -> receipts.add(kept)),
+                inReserve
+                        ? storeCheckpoint(store, receipts, joined, kept)
+                        : store.write(joined, kept).thenCompose(done -> receipts.add(kept)),
                 done -> answer.complete(new AppendBlocks.Synced(List.copyOf(sealed))),
                 answer::completeExceptionally);
         return answer;
+    }
+
+    /** It can do without receipts: nothing relies on a checkpoint until the chain records it, and a takeover then insists on it. */
+    private static CompletableFuture<Done> storeCheckpoint(
+            BlockStore store, ReceiptFiles receipts, byte[] joined, List<Block> blocks) {
+        return store.writeInReserve(joined, blocks)
+                .thenCompose(done -> receipts.add(blocks).exceptionally(diskFull -> {
+                    var _ = Failure.of(diskFull);
+                    return done;
+                }));
     }
 
     private CompletableFuture<SealSegment.Holding> seal(BlockStore store, ReceiptFiles receipts, SegmentId segment) {

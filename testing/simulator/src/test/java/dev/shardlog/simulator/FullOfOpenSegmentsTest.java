@@ -128,7 +128,24 @@ class FullOfOpenSegmentsTest {
     }
 
     @Test
-    @KnownBug(id = "hang-4", failsWith = "shards that are not cleaned up")
+    void writesGoOnInTheRoomThatCleanupFreesOnDisksThatAnotherProgramHasFilled() {
+        Scene scene = onlyOn(BROKERS, SHARDS, 1, 0);
+        writeToEachShard(scene);
+        scene.runMillis(10_000);
+        for (String broker : scene.cluster.names(Role.BROKER)) {
+            var disk = scene.cluster.node(broker).disk();
+            disk.setCapacity(disk.usedBytes() - (512 << 10));
+            scene.cluster.reboot(broker);
+        }
+        assertAShorterRetentionFreesAll(scene);
+        scene.cluster.names(Role.BROKER, Role.WRITER).forEach(scene.cluster::reboot);
+        scene.clients
+                .allShards()
+                .forEach(shard ->
+                        assertThat(scene.call(shard).await().position()).isOne());
+    }
+
+    @Test
     void aShorterRetentionFreesDisksThatAnotherProgramHasFilled() {
         Scene scene = onlyOn(BROKERS, SHARDS, 1, 0);
         writeToEachShard(scene);

@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A broker's disk: any set of blocks of any segments, written in any order, and freed when their segments die. */
 public final class BlockStore {
@@ -28,6 +30,9 @@ public final class BlockStore {
     private final Journal journal;
     private final Reads reads;
     private final boolean beganDamaged;
+    private final Supplier<Journal> openReserve;
+    /** Null until the disk first has no room for a checkpoint. */
+    private @Nullable Journal reserve;
 
     private record Folder(List<Startup.Found> files, long freeBytes) {}
 
@@ -35,7 +40,8 @@ public final class BlockStore {
         this.tuning = tuning;
         this.catalog = new ExtentIndex(loop);
         this.space = new Space(loop, disk, catalog, tuning);
-        this.journal = new Journal(loop, disk, catalog, space, tuning);
+        this.journal = new Journal(loop, disk, catalog, space, tuning, false);
+        this.openReserve = () -> new Journal(loop, disk, catalog, space, tuning, true);
         this.reads = new Reads(loop, disk, catalog, tuning);
         space.measured(folder.freeBytes());
         for (Startup.Found found : folder.files()) {
@@ -57,6 +63,9 @@ public final class BlockStore {
         loop.every(TEND_EVERY, () -> {
             catalog.dropSegments(dead);
             journal.tend();
+            if (reserve != null) {
+                reserve.tend();
+            }
             space.tend();
             salvager.tend();
             regrouper.tend();
@@ -87,6 +96,15 @@ public final class BlockStore {
     /** Completes once these blocks, which {@code joined} consists of, are synced, and after every earlier write. */
     public CompletableFuture<Done> write(byte[] joined, List<Block> blocks) {
         return journal.write(joined, blocks);
+    }
+
+    /** As {@link #write}, for a checkpoint that cleanup waits for. It has room even on a disk with no free space. */
+    public CompletableFuture<Done> writeInReserve(byte[] joined, List<Block> blocks) {
+        return write(joined, blocks).exceptionallyCompose(diskFull -> {
+            var _ = Failure.of(diskFull);
+            reserve = reserve == null ? openReserve.get() : reserve;
+            return reserve.write(joined, blocks);
+        });
     }
 
     /** Gives consecutive, checked blocks, joined, from the one that covers {@code offset}; or fails as unknown. */

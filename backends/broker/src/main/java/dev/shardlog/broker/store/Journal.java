@@ -35,6 +35,7 @@ final class Journal {
     private final Disk disk;
     private final ExtentIndex catalog;
     private final Space space;
+    private final boolean inReserve;
     private final StorageTuning tuning;
     private final Worker committer;
     private final PageWriter commitOut;
@@ -49,7 +50,9 @@ final class Journal {
     private long commits;
     private long committedNs;
 
-    Journal(Loop loop, Disk disk, ExtentIndex catalog, Space space, StorageTuning tuning) {
+    /** @param inReserve whether it overwrites the {@link ReserveFile} */
+    Journal(Loop loop, Disk disk, ExtentIndex catalog, Space space, StorageTuning tuning, boolean inReserve) {
+        this.inReserve = inReserve;
         this.loop = loop;
         this.disk = disk;
         this.catalog = catalog;
@@ -147,7 +150,7 @@ final class Journal {
                     committedNs = loop.nowNs();
                     file.framesEnd = next;
                     space.grow(file, Math.max(file.sizeBytes, next));
-                    if (successor == null && next >= tuning.fileBytes() / 2) {
+                    if (!inReserve && successor == null && next >= tuning.fileBytes() / 2) {
                         successor = openOn(closer, closeOut);
                     }
                     return Done.DONE;
@@ -176,7 +179,7 @@ final class Journal {
     private CompletableFuture<Opened> openOn(Worker worker, PageWriter out) {
         long id = loop.random().nextLong();
         catalog.beingWritten().add(id);
-        DataFile spare = space.takeSpare();
+        DataFile spare = inReserve ? space.takeReserve() : space.takeSpare();
         Identity expected = new Identity(DataFile.nameOf(id), spare == null ? id : spare.idInHeader, false);
         return recycle(worker, spare, id)
                 .thenCompose(done -> worker.run(() -> open(out, id, expected)))
@@ -245,6 +248,10 @@ final class Journal {
 
     private void closeIfDue(Current closing) {
         DataFile file = closing.file();
+        if (inReserve && space.isFull() && file.isSound() && file.framesEnd < file.sizeBytes) {
+            // Closing would give the rest of its room to whatever has filled the disk.
+            return;
+        }
         boolean holdsSpace = loop.hasElapsed(file.bornNs, tuning.settle())
                 && (file.isWasteful()
                         || file.extents.isEmpty()

@@ -22,6 +22,7 @@ final class Space {
     private final ExtentIndex catalog;
     private final StorageTuning tuning;
     private final Worker worker;
+    private final ReserveFile reserve;
     private long wantedNs;
     private long refilledNs;
     private long deletableBytes;
@@ -37,6 +38,7 @@ final class Space {
         this.tuning = tuning;
         this.reserveBytes = tuning.reserveBytes();
         this.worker = loop.worker("space");
+        this.reserve = new ReserveFile(loop, disk, catalog, worker, tuning);
         this.wantedNs = loop.nowNs();
         this.refilledNs = loop.nowNs();
     }
@@ -76,7 +78,19 @@ final class Space {
                 .orElse(null);
     }
 
+    /** Hands over the {@link ReserveFile}, or else a spare. */
+    @Nullable
+    DataFile takeReserve() {
+        DataFile file = reserve.file();
+        return file != null && file.isUnused() ? forget(file) : takeSpare();
+    }
+
+    boolean isReserve(DataFile file) {
+        return file.equals(reserve.file());
+    }
+
     void tend() {
+        reserve.tend(!full);
         // Freeing the dead part of a file takes room for a copy of the rest, and merged files are large.
         int largestBytes = catalog.files().values().stream()
                 .mapToInt(file -> file.grouped ? file.framesEnd : 0)
@@ -117,7 +131,7 @@ final class Space {
                 deletableBytes + (long) ((nowNs - refilledNs) / 1e9 * tuning.deleteBytesPerSecond()));
         refilledNs = nowNs;
         for (DataFile file : catalog.files().values()) {
-            boolean unwanted = isSpare(file) ? full || isStale(file) : file.isUnused();
+            boolean unwanted = isSpare(file) ? full || isStale(file) : file.isUnused() && !isReserve(file);
             if (unwanted && full) {
                 due.add(file);
             } else if (unwanted && deletableBytes > 0) {
@@ -136,6 +150,7 @@ final class Space {
 
     private boolean isSpare(DataFile file) {
         return file.isUnused()
+                && !isReserve(file)
                 && file.isSound()
                 && file.sizeBytes >= tuning.fileBytes() / 2
                 && file.sizeBytes <= 2L * tuning.fileBytes();
