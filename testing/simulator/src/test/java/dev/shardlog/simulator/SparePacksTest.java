@@ -10,17 +10,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.archive.Archive;
 import dev.shardlog.cluster.CopyCommand;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.backends.StoredTails;
+import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.log.Gap;
+import dev.shardlog.loglet.Registry;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +109,29 @@ final class SparePacksTest {
 
         assertThat(scene.shard(0).chain().head()).isZero();
         assertThat(gapStarts(scene)).containsExactly(1L);
+    }
+
+    /** A member that only reports its room stands in for the bundled store. */
+    @Test
+    void aDrainLeavesAStoreThatIsNearlyFull() {
+        Scene scene = written(OBJECTS, 0);
+        scene.switchTo(BROKERS);
+        SimCluster.Running process = scene.cluster.attach("store");
+        Membership store = new Membership(
+                process.node(),
+                process.metadata(),
+                new Member("store", Role.OBJECT_STORE, "a", "", process.node().address(), "", 0, Registry.Liveness.UP));
+        store.report(new Condition("", Map.of(Condition.FREE_BYTES, 0L, Condition.STORED_BYTES, 10L << 30)));
+        scene.runMillis(15_000);
+        drainToBrokers(scene);
+        scene.runMillis(10_000);
+        assertThat(scene.cluster.state().isInUse(OBJECTS))
+                .as("what is left is for cleanup")
+                .isTrue();
+
+        store.report(new Condition("", Map.of(Condition.FREE_BYTES, 1L << 30, Condition.STORED_BYTES, 9L << 30)));
+        scene.until("the drain", () -> !scene.cluster.state().isInUse(OBJECTS));
+        assertThat(scene.verify()).isOne();
     }
 
     private static void drainToBrokers(Scene scene) {

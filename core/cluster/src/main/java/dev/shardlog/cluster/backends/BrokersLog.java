@@ -160,10 +160,9 @@ public final class BrokersLog implements ReleasedLog {
 
     @Override
     public Part copyOn(String backend, SegmentId id, Placement placement, long length) {
+        ClusterState state = ifCopying(id.shard(), room.lackingForDrain(metadata.state(), backend));
         return new Part(
-                id,
-                length,
-                backends.apply(ifCopying(id.shard()).backend(backend).name()).loglet(id, placement));
+                id, length, backends.apply(state.backend(backend).name()).loglet(id, placement));
     }
 
     @Override
@@ -189,10 +188,14 @@ public final class BrokersLog implements ReleasedLog {
     }
 
     private ClusterState ifCopying(int shard) {
+        return ifCopying(shard, obstacle());
+    }
+
+    private ClusterState ifCopying(int shard, Optional<String> obstacle) {
         if (!isLatest(shard)) {
             throw Failure.retryable("the metadata may not be the latest");
         }
-        obstacle().ifPresent(why -> {
+        obstacle.ifPresent(why -> {
             throw Failure.retryable(why);
         });
         return metadata.state();

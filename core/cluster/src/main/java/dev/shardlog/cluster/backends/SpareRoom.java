@@ -19,6 +19,7 @@ public final class SpareRoom {
     private static final int PART_LEFT = 8;
 
     private List<String> cramped = List.of();
+    private boolean full;
 
     public SpareRoom(Loop loop, Metadata metadata, Predicate<ClusterState> makesCopies) {
         loop.every(MEASURE_EVERY, () -> {
@@ -26,9 +27,15 @@ public final class SpareRoom {
             if (makesCopies.test(state)
                     && state.backends().containsKey(LogArchive.BACKEND)
                     && BundledStore.holds(state, LogArchive.BACKEND)) {
-                loop.detach(metadata.conditions().thenAccept(conditions -> cramped = crampedStores(state, conditions)));
+                loop.detach(metadata.conditions().thenAccept(conditions -> {
+                    cramped = crampedStores(state, conditions);
+                    full = FreeSpace.of(state, conditions, LogArchive.BACKEND)
+                            .byNode()
+                            .containsValue(0L);
+                }));
             } else {
                 cramped = List.of();
+                full = false;
             }
         });
     }
@@ -49,6 +56,13 @@ public final class SpareRoom {
 
     public boolean isEnough() {
         return cramped.isEmpty();
+    }
+
+    /** A drain out of the store only replaces a segment there by its spare copy, so it may use whatever the log may. */
+    Optional<String> lackingForDrain(ClusterState state, String target) {
+        return !full && state.drainingInto(target).stream().anyMatch(source -> BundledStore.holds(state, source))
+                ? Optional.empty()
+                : lacking();
     }
 
     Optional<String> lacking() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.cluster.ProducerName;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
@@ -21,6 +22,8 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -89,6 +92,29 @@ class ResumedLoadTest {
                             .at("/hits/hits"))
                     .extracting(hit -> hit.path("_version").asInt())
                     .containsExactly(1);
+        });
+    }
+
+    @Test
+    void withEveryNameTakenANewLoadIsRefusedAndAnInterruptedOneGoesOn() throws Exception {
+        Path interrupted = Files.createFile(dir.resolve("rows"));
+        Path next = Files.createFile(dir.resolve("more-rows"));
+        OneRow whole = new OneRow(() -> {}, () -> {});
+        onCluster(client -> {
+            await(client.http().call("PUT", "/shop", ""));
+            assertThatThrownBy(() -> load(client, interrupted, new OneRow(() -> {}, ResumedLoadTest::interrupt)))
+                    .isInstanceOf(CancellationException.class);
+            IntStream.range(1, ProducerName.LIMIT)
+                    .boxed()
+                    .gather(Gatherers.windowFixed(32))
+                    .forEach(some -> some.stream()
+                            .map(number -> client.takeProducer("load-" + number, ProducerOptions.DEFAULT))
+                            .toList()
+                            .forEach(HttpApi::await));
+
+            assertThatThrownBy(() -> load(client, next, whole)).hasMessageContaining("GET /_log/producers lists them");
+            assertThat(load(client, interrupted, whole)).as("rows skipped").isOne();
+            assertThat(load(client, next, whole)).as("rows skipped").isZero();
         });
     }
 
