@@ -26,7 +26,7 @@ public final class Hedge<P> {
      * When to ask another peer, and when to ask again.
      *
      * @param leastDelay the next peer is asked after three times the usual time, but no sooner than this
-     * @param mostDelay and no later than this, or than three times this once the budget is spent
+     * @param mostDelay and no later than this, or than three times this once the budget is spent, or six if the last one asked is behind
      * @param requestsPerHedge the budget: one request in this many may be repeated early, after a burst. With 1, all may
      * @param leastRetry a peer that refused is asked again after about as long as the request has waited, but no sooner than this
      * @param mostRetry and no later than this
@@ -41,6 +41,11 @@ public final class Hedge<P> {
 
         /** Whether a peer is known to be so busy that asking it early would only add to its queue. */
         default boolean isBusy(P peer) {
+            return false;
+        }
+
+        /** Whether a peer is known to work through a backlog, so that its answer is late and not lost. */
+        default boolean isBehind(P peer) {
             return false;
         }
 
@@ -156,9 +161,9 @@ public final class Hedge<P> {
             int cost = policy.requestsPerHedge();
             P next = bestUnasked();
             boolean busy = attempt.isBusy(next);
+            Duration grace = policy.mostDelay().multipliedBy(attempt.isBehind(order.get(asked - 1)) ? 5 : 2);
             if (cost == 1
-                    || loop.hasElapsed(
-                            askedNs, policy.mostDelay().multipliedBy(2).plus(delay))
+                    || loop.hasElapsed(askedNs, grace.plus(delay))
                     || (!busy && health.trusts(next) && !health.trusts(order.get(asked - 1)))) {
                 askNext();
             } else if (!busy && debts.getOrDefault(order.getFirst(), 0) < BURST * cost) {

@@ -1,5 +1,8 @@
 package dev.shardlog.indexer;
 
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import static dev.shardlog.indexer.SearchTier.CAPACITY_PER_S;
 import static dev.shardlog.indexer.SearchTier.COSTLY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -48,6 +51,19 @@ class SearchTrafficTest {
         }
     }
 
+    static Stream<Arguments> coldStarts() {
+        return Stream.of(1L, 2L, 3L, 4L, 5L).flatMap(seed -> Stream.of(5.0, 10.0, 20.0).map(slowness -> Arguments.of(seed, slowness)));
+    }
+
+    private static SearchTier afterASlowFirstSecond(long seed, double slowness) {
+        SearchTier cold = new SearchTier(seed, SearchWorkers::cold);
+        cold.indexers.keySet().forEach(name -> cold.slowness.put(name, slowness));
+        cold.world.after(Duration.ofSeconds(1), cold.slowness::clear);
+        cold.offer(SHOP, CAPACITY_PER_S / 2, Duration.ofSeconds(3));
+        cold.world.runFor(Duration.ofSeconds(5));
+        return cold;
+    }
+
     private List<String> replicasIn(String zone) {
         return tier.indexers.keySet().stream()
                 .filter(name -> tier.state.zoneOf(name).equals(zone))
@@ -80,13 +96,10 @@ class SearchTrafficTest {
         assertUnharmedBy(replicasIn("zone-1"), SimNode::kill);
     }
 
-    @Test
-    void hedgesDoNotDoubleTheWorkWhenAllReplicasAreSlow() {
-        SearchTier cold = new SearchTier(1, SearchWorkers::cold);
-        cold.indexers.keySet().forEach(name -> cold.slowness.put(name, 5.0));
-        cold.world.after(Duration.ofSeconds(1), cold.slowness::clear);
-        cold.offer(SHOP, CAPACITY_PER_S / 2, Duration.ofSeconds(3));
-        cold.world.runFor(Duration.ofSeconds(5));
+    @ParameterizedTest
+    @MethodSource("coldStarts")
+    void hedgesDoNotDoubleTheWorkWhenAllReplicasAreSlow(long seed, double slowness) {
+        SearchTier cold = afterASlowFirstSecond(seed, slowness);
         // A search needs a request and an answer for each of four partitions.
         assertThat(cold.messages / (8.0 * cold.results.size())).isLessThan(1.7);
     }
@@ -99,13 +112,10 @@ class SearchTrafficTest {
         assertThat(tier.results).allMatch(result -> result.refusal() == null);
     }
 
-    @Test
-    void theSlowFirstSearchesOfColdIndexersAreNotRefused() {
-        SearchTier cold = new SearchTier(1, SearchWorkers::cold);
-        cold.indexers.keySet().forEach(name -> cold.slowness.put(name, 5.0));
-        cold.world.after(Duration.ofSeconds(1), cold.slowness::clear);
-        cold.offer(SHOP, CAPACITY_PER_S / 2, Duration.ofSeconds(3));
-        cold.world.runFor(Duration.ofSeconds(5));
+    @ParameterizedTest
+    @MethodSource("coldStarts")
+    void theSlowFirstSearchesOfColdIndexersAreNotRefused(long seed, double slowness) {
+        SearchTier cold = afterASlowFirstSecond(seed, slowness);
         assertThat(cold.unfinished).isZero();
         assertThat(cold.millis(result -> result.refusal() != null)).isEmpty();
     }

@@ -36,6 +36,6 @@ public final class StandingQueue {
             sinceNs = loop.awakeNs();
         }
         standing |= backlog > GREAT;
-        return new Load((float) backlog, standing);
+        return new Load((float) backlog, standing, false);
     }
 }

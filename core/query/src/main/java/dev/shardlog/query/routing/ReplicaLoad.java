@@ -46,7 +46,9 @@ final class ReplicaLoad {
         unanswered--;
         heardNs = loop.nowNs();
         if (Load.isRefusal(failure)) {
-            report(new Load(MOST_BACKLOG, true));
+            report(new Load(MOST_BACKLOG, true, false));
+        } else if (Load.isColdDrop(failure)) {
+            report(new Load(MOST_BACKLOG, false, true));
         }
     }
 
@@ -60,12 +62,17 @@ final class ReplicaLoad {
     }
 
     void report(Load load) {
-        reported = new Load(Math.min(load.backlog(), MOST_BACKLOG), load.standing());
+        reported = new Load(Math.min(load.backlog(), MOST_BACKLOG), load.standing(), load.cold());
         reportedNs = loop.nowNs();
     }
 
     double backlog(long nowNs) {
         return Math.max(0, reported.backlog() - (nowNs - reportedNs) / BACKLOG_FADES_NS);
+    }
+
+    /** Whether it has lately said that it is behind only for being cold. */
+    boolean isCold(long nowNs) {
+        return reported.cold() && backlog(nowNs) > 1;
     }
 
     /** As it was reported, if that was an overload. News that has merely faded must not let a flood in. */

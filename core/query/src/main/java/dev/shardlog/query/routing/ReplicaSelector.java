@@ -139,10 +139,10 @@ public final class ReplicaSelector {
         long nowNs = loop.nowNs();
         double least = Double.MAX_VALUE;
         for (int i = 0; i < replicas.size() && least > 0; i++) {
-            // One that is shunned or silent has no room to offer, but its refusals do count.
+            // One that is shunned or silent has no room to offer, but its refusals count, and so does its word that it is only cold.
             ReplicaLoad load = loadOf(replicas.get(i));
             double backlog = load.standingBacklog(nowNs);
-            if (backlog > 1 || (!load.isSilent(nowNs) && isUsable(state, replicas.get(i)))) {
+            if (backlog > 1 || load.isCold(nowNs) || (!load.isSilent(nowNs) && isUsable(state, replicas.get(i)))) {
                 least = Math.min(least, backlog);
             }
         }
@@ -210,7 +210,12 @@ public final class ReplicaSelector {
             // If all are slow, hedges would multiply the work just when there is no time for it.
             long nowNs = loop.nowNs();
             ReplicaLoad load = loadOf(name);
-            return load.backlog(nowNs) > 1 || (load.isBeingTried() && 2 * load.slownessNs(nowNs) > nowNs - startNs);
+            return isBehind(name) || (load.isBeingTried() && 2 * load.slownessNs(nowNs) > nowNs - startNs);
+        }
+
+        @Override
+        public boolean isBehind(String name) {
+            return loadOf(name).backlog(loop.nowNs()) > 1;
         }
 
         @Override

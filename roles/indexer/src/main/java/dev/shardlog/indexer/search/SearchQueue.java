@@ -71,7 +71,7 @@ final class SearchQueue {
         double healthyNs = Math.clamp(
                 HEALTHY_PER_WORKER * meanNs, (double) StandingQueue.HEALTHY_WAIT.toNanos(), LONGEST_HEALTHY_NS);
         double backlog = waitNs() / healthyNs;
-        return cold ? new Load((float) backlog, false) : overload.update(backlog);
+        return cold ? new Load((float) backlog, false, true) : overload.update(backlog);
     }
 
     /** How long a new search would wait, at the present pace. */

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.search;
 
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.query.messages.Load;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
@@ -162,7 +163,8 @@ public final class SearchWorkers {
     private @Nullable Deque<Worker> workersFor(SearchQueue queue) {
         while (!queue.waiting.isEmpty() && hasWaited(queue, LONGEST_WAIT)) {
             CompletableFuture<Worker> late = queue.waiting.removeFirst().worker();
-            loop.execute(() -> late.completeExceptionally(Load.refusal()));
+            Failure failure = isCold() ? Load.coldDrop() : Load.refusal();
+            loop.execute(() -> late.completeExceptionally(failure));
         }
         boolean yields = queue.load(isCold()).standing() || queue.costly;
         if (queue.waiting.isEmpty() || (queue.costly && queue.running >= Math.max(1, count / 8))) {
