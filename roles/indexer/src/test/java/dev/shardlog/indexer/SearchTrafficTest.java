@@ -1,8 +1,5 @@
 package dev.shardlog.indexer;
 
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
 import static dev.shardlog.indexer.SearchTier.CAPACITY_PER_S;
 import static dev.shardlog.indexer.SearchTier.COSTLY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,8 +12,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which replicas are asked, and what is refused. All times are simulated. */
@@ -52,7 +52,8 @@ class SearchTrafficTest {
     }
 
     static Stream<Arguments> coldStarts() {
-        return Stream.of(1L, 2L, 3L, 4L, 5L).flatMap(seed -> Stream.of(5.0, 10.0, 20.0).map(slowness -> Arguments.of(seed, slowness)));
+        return Stream.of(1L, 2L, 3L, 4L, 5L)
+                .flatMap(seed -> Stream.of(5.0, 10.0, 20.0).map(slowness -> Arguments.of(seed, slowness)));
     }
 
     private static SearchTier afterASlowFirstSecond(long seed, double slowness) {

@@ -7,7 +7,9 @@ import dev.shardlog.log.Batch;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.StoredBlocks;
@@ -17,12 +19,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Looks at the brokers' disks, to see whether every copy exists that a green cluster claims. */
+/** Looks at the brokers' disks and the bucket, to see whether every copy exists that a green cluster claims. */
 final class Copies {
     private static final int WANTED = 3;
 
@@ -34,6 +37,23 @@ final class Copies {
 
     /** The first ended segment that lacks a sound copy, in words; empty if none does. */
     static String missing(SimCluster cluster) {
+        return missingOnBrokers(cluster).or(() -> missingInPacks(cluster)).orElse("");
+    }
+
+    /** A segment that has left the brokers must have every block in its packs. */
+    private static Optional<String> missingInPacks(SimCluster cluster) {
+        Map<SegmentId, BitSet> offsets = new HashMap<>();
+        blocksInBucket(cluster, Keys.SPARES)
+                .forEach(block -> offsets.computeIfAbsent(block.segment(), unseen -> new BitSet())
+                        .set((int) block.offset(), (int) block.nextOffset()));
+        return segments(cluster)
+                .filter(segment -> segment.placement().equals(Placement.SPARE))
+                .filter(segment -> !isWhole(segment, offsets))
+                .map(segment -> "a block missing from the packs of " + segment)
+                .findFirst();
+    }
+
+    private static Optional<String> missingOnBrokers(SimCluster cluster) {
         Map<SegmentId, Integer> whole = new HashMap<>();
         for (String broker : cluster.names(Role.BROKER)) {
             Map<SegmentId, BitSet> offsets = new HashMap<>();
@@ -43,18 +63,22 @@ final class Copies {
             }
             cluster.state()
                     .segmentsOn(broker)
-                    .filter(segment -> offsets.getOrDefault(segment.storedAs(), new BitSet())
-                                    .nextClearBit(0)
-                            >= endedLength(segment))
+                    .filter(segment -> isWhole(segment, offsets))
                     .forEach(segment -> whole.merge(segment.id(), 1, Integer::sum));
         }
-        return cluster.state().shards().stream()
-                .flatMap(shard -> shard.chain().segments().stream())
+        return segments(cluster)
                 .filter(segment -> segment.backend().equals(SimCluster.BROKERS) && endedLength(segment) > 0)
                 .filter(segment -> whole.getOrDefault(segment.id(), 0) < WANTED)
                 .map(segment -> whole.getOrDefault(segment.id(), 0) + " sound copies of " + segment)
-                .findFirst()
-                .orElse("");
+                .findFirst();
+    }
+
+    private static Stream<Segment> segments(SimCluster cluster) {
+        return cluster.state().shards().stream().flatMap(shard -> shard.chain().segments().stream());
+    }
+
+    private static boolean isWhole(Segment segment, Map<SegmentId, BitSet> offsets) {
+        return offsets.getOrDefault(segment.storedAs(), new BitSet()).nextClearBit(0) >= endedLength(segment);
     }
 
     /**
@@ -114,17 +138,22 @@ final class Copies {
 
     private static Stream<Block> soundBlocks(SimCluster cluster, Segment segment) {
         if (segment.backend().equals(SimCluster.OBJECTS)) {
-            return cluster.bucket().objects().values().stream()
-                    .flatMap(bytes -> IntStream.range(0, bytes.length)
-                            .boxed()
-                            .flatMap(at -> Stream.ofNullable(Block.parse(bytes, at, bytes.length))))
-                    .filter(block -> block.segment().equals(segment.id()));
+            return blocksInBucket(cluster, "").filter(block -> block.segment().equals(segment.id()));
         }
 
         return cluster.names(Role.BROKER).stream()
                 .flatMap(broker -> cluster.node(broker).disk().peekSynced().stream())
                 .flatMap(bytes -> StoredBlocks.in("", bytes).values().stream())
                 .filter(block -> block.segment().equals(segment.id()));
+    }
+
+    private static Stream<Block> blocksInBucket(SimCluster cluster, String prefix) {
+        return cluster.bucket().objects().entrySet().stream()
+                .filter(object -> object.getKey().startsWith(prefix))
+                .map(Map.Entry::getValue)
+                .flatMap(bytes -> IntStream.range(0, bytes.length)
+                        .boxed()
+                        .flatMap(at -> Stream.ofNullable(Block.parse(bytes, at, bytes.length))));
     }
 
     private static long endedLength(Segment segment) {

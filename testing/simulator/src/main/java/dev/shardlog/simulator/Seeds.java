@@ -3,7 +3,7 @@ package dev.shardlog.simulator;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
-/** Runs a range of seeds on all cores: {@code Seeds FIRST COUNT}. One seed alone replays, with its stack trace. */
+/** Runs a range of seeds on all cores: {@code Seeds FIRST COUNT [ARCHIVING]}. One seed alone replays, with its stack trace. */
 public final class Seeds {
     private static final int FAILURES_SHOWN = 50;
 
@@ -19,7 +19,8 @@ public final class Seeds {
         AtomicLong faults = new AtomicLong();
         LongStream.range(first, first + count).parallel().forEach(seed -> {
             try {
-                Simulation.Summary summary = Simulation.run(seed);
+                Simulation.Summary summary = Simulation.run(
+                        seed, false, arguments.length > 2 ? Archiving.valueOf(arguments[2]) : Archiving.of(seed));
                 waiting.addAndGet(summary.waits() ? 1 : 0);
                 writes.addAndGet(summary.writes());
                 segments.addAndGet(summary.segments());

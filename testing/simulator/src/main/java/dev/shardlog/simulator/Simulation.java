@@ -1,9 +1,7 @@
 package dev.shardlog.simulator;
 
 import dev.shardlog.client.ProducerOptions;
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
@@ -51,19 +49,6 @@ public final class Simulation {
         return seed / 10 % 2 == 0 && name.startsWith("indexer-") ? "search" : name;
     }
 
-    /**
-     * Of eleven seeds, five move each segment to the bucket as soon as it has ended, and three copy nothing there. Of those with
-     * disasters, every other copies nothing, since the copy fills most of what lost brokers leave open.
-     */
-    private static Optional<Command> archiveOf(long seed) {
-        boolean moves = seed % 11 < 5;
-        boolean isOff = seed >= FIRST_WITH_DISASTERS ? seed % 2 == 1 : !moves && seed % 11 < 8;
-        if (isOff) {
-            return Optional.of(SettingsCommand.Configure.archiving(false));
-        }
-        return moves ? Optional.of(SettingsCommand.Configure.retainingOnBrokers(1)) : Optional.empty();
-    }
-
     /** Throws an {@link AssertionError} that tells the story, if any promise is broken. */
     public static Summary run(long seed) {
         return run(seed, false);
@@ -71,6 +56,11 @@ public final class Simulation {
 
     /** The same, with or without feeds that crash and resume, and mirrors where there are indexers. They make another run of the same seed. */
     public static Summary run(long seed, boolean feeds) {
+        return run(seed, feeds, Archiving.of(seed));
+    }
+
+    /** The same, with this archiving in place of the seed's own. */
+    public static Summary run(long seed, boolean feeds, Archiving archiving) {
         World world = new World(seed);
         RandomGenerator random = world.random();
         if (seed % (hasIndexers(seed) ? 4 : 16) != 0) {
@@ -103,7 +93,7 @@ public final class Simulation {
             cluster.bucket().setListingLag(Duration.ZERO, Duration.ofSeconds(random.nextInt(3) * 5L));
             cluster.awaitGreen();
             Clients clients = new Clients(cluster);
-            archiveOf(seed).ifPresent(setting -> world.await(clients.commit(setting)));
+            archiving.setting().ifPresent(setting -> world.await(clients.commit(setting)));
             if (feeds) {
                 clients.namedFeed();
                 clients.namedFeed();
@@ -129,7 +119,8 @@ public final class Simulation {
             return new Summary(world.trace(), clients.history().ackedWrites(), chains.segments(), story.size(), waits);
         } catch (RuntimeException | AssertionError broken) {
             throw new AssertionError(
-                    "seed " + seed + ", " + shape + ": " + broken.getMessage() + "\n  " + String.join("\n  ", story),
+                    "seed " + seed + ", " + archiving + ", " + shape + ": " + broken.getMessage() + "\n  "
+                            + String.join("\n  ", story),
                     broken);
         }
     }

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code recover} refuses, and what it makes of the disks that are left. */
 @Tag("slow")
@@ -297,11 +296,13 @@ final class ClusterRecoveryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void anIndexKeepsTheWritesOnObjectsOnlyIfTheyFollowedADeletionWhoseDropIsInAGap(boolean deletedFirst) {
+    @CsvSource({"true, OFF", "false, OFF", "true, REFUSED", "false, REFUSED", "true, MADE", "false, MADE"})
+    void anIndexKeepsTheWritesOnObjectsOnlyIfTheyFollowedADeletionWhoseDropIsInAGap(
+            boolean deletedFirst, BrokersCopy copy) {
         Scene scene = written(OBJECTS, 2);
-        // One turn of the copy to the bucket would save the drop.
-        scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false)));
+        Runnable endFault = copy.arrange(
+                scene.cluster,
+                () -> scene.world.await(scene.clients.commit(SettingsCommand.Configure.archiving(false))));
         Http shop = new Http(scene.cluster, "shop");
         shop.await("PUT /products/_doc/deleted", "{}");
         scene.switchTo(BROKERS);
@@ -316,6 +317,7 @@ final class ClusterRecoveryTest {
             shop.await("DELETE /products", "");
         }
 
+        endFault.run();
         recoverFromTheBucketAlone(scene);
         scene.runMillis(10_000);
         shop.await("PUT /products/_doc/new?refresh=true", "{}");

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Layout;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.testkit.SimBucket;
@@ -64,6 +66,13 @@ final class LayoutChangesTest {
 
         void set(int replicas, int partitions) {
             order(new SettingsCommand.Configure(null, null, replicas, partitions));
+        }
+
+        void awaitPlan() {
+            world.runUntil(
+                    Duration.ofSeconds(2),
+                    "the split's plan",
+                    () -> !layout().next().isEmpty());
         }
 
         /** The coordinator takes up to a second to notice a new node. */
@@ -202,12 +211,12 @@ final class LayoutChangesTest {
         Shop shop = new Shop(1, 4);
         Layout before = shop.layout();
         shop.set(2, 6);
-        // A split that is planned after the death would leave that indexer out, and finish.
-        shop.world.runUntil(
-                Duration.ofSeconds(2),
-                "the split's plan",
-                () -> !shop.layout().next().isEmpty());
+        shop.awaitPlan();
         shop.cluster.node("indexer-1").kill();
+        takeTheSplitBack(shop, before);
+    }
+
+    private static void takeTheSplitBack(Shop shop, Layout before) {
         shop.world.runFor(Duration.ofSeconds(10));
         assertThat(shop.layout().next()).hasSize(6);
 
@@ -216,6 +225,48 @@ final class LayoutChangesTest {
         shop.cluster.reboot("indexer-1");
         shop.expect(2, 2);
         assertThat(shop.layout().partitions()).isEqualTo(before.partitions());
+        shop.audit();
+        shop.assertNothingIsLeftOver();
+    }
+
+    /** The plan is made before or after the death is noticed, so it waits for that indexer or leaves it out. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500})
+    void aSplitThatIsOrderedJustAfterADeathEndsWithoutThatIndexerOrCanBeTakenBack(int delayMillis) {
+        Shop shop = new Shop(1, 4);
+        shop.world.runFor(Duration.ofMillis(delayMillis));
+        Layout before = shop.layout();
+        shop.cluster.node("indexer-1").kill();
+        shop.set(2, 6);
+        shop.awaitPlan();
+        if (shop.layout().next().stream()
+                .anyMatch(partition -> partition.replicas().contains("indexer-1"))) {
+            takeTheSplitBack(shop, before);
+        } else {
+            letTheSplitEnd(shop);
+        }
+    }
+
+    @Test
+    void aSplitThatIsOrderedOnceADeathIsKnownEndsWithoutThatIndexer() {
+        Shop shop = new Shop(1, 4);
+        shop.cluster.node("indexer-1").kill();
+        shop.world.runUntil(
+                Duration.ofSeconds(2),
+                "the death to be known",
+                () -> !shop.cluster.state().members(Role.INDEXER).stream().allMatch(Member::up));
+        shop.set(2, 6);
+        shop.awaitPlan();
+        letTheSplitEnd(shop);
+    }
+
+    private static void letTheSplitEnd(Shop shop) {
+        List<Partition> planned = shop.layout().next();
+        shop.world.runFor(Duration.ofSeconds(10));
+        assertThat(shop.layout().partitions()).hasSize(6).isEqualTo(planned);
+
+        shop.cluster.reboot("indexer-1");
+        shop.expect(6, 2);
         shop.audit();
         shop.assertNothingIsLeftOver();
     }

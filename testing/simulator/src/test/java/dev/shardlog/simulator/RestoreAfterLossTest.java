@@ -11,18 +11,25 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
+@ParameterizedClass
+@EnumSource(BrokersCopy.class)
 class RestoreAfterLossTest {
     private static final Duration UNTIL_A_SNAPSHOT = Duration.ofSeconds(310);
 
     private final JobScene scene = new JobScene(1, Duration.ofDays(2));
 
-    RestoreAfterLossTest() {
-        // The bucket's copy of the brokers' log would leave nothing lost.
-        scene.ask("PUT /_log/settings", "{'archive':'off'}");
+    private final BrokersCopy copy;
+    private final Runnable endFault;
+
+    RestoreAfterLossTest(BrokersCopy copy) {
+        this.copy = copy;
+        this.endFault = copy.arrange(scene.cluster, () -> scene.ask("PUT /_log/settings", "{'archive':'off'}"));
         scene.feedFor("shop", 2);
         scene.ask("PUT /_log/settings", "{'partitions':'2'}");
         awaitPartitions(2);
@@ -47,7 +54,7 @@ class RestoreAfterLossTest {
 
         loseEveryDisk();
         scene.cluster.awaitGreen();
-        assertFirstWritesAreLost();
+        assertFirstWritesAreLostUnlessCopied();
         assertThat(scene.found("shop")).isEqualTo(ledger);
         String at = scene.now();
         scene.feedFor("shop", 5);
@@ -73,7 +80,7 @@ class RestoreAfterLossTest {
 
         loseEveryDisk();
         scene.world.runFor(Duration.ofSeconds(30));
-        assertFirstWritesAreLost();
+        assertFirstWritesAreLostUnlessCopied();
         Map<String, Long> recovered = scene.found("shop");
         String at = scene.now();
         lastChild.lift();
@@ -83,9 +90,9 @@ class RestoreAfterLossTest {
         scene.restoreAndCheck("shop", at, "copy", recovered);
     }
 
-    private void assertFirstWritesAreLost() {
+    private void assertFirstWritesAreLostUnlessCopied() {
         assertThat(scene.cluster.state().shards())
-                .allMatch(shard -> shard.chain().gapAt(0) != null);
+                .allMatch(shard -> (shard.chain().gapAt(0) == null) == (copy == BrokersCopy.MADE));
     }
 
     private Layout layout() {
@@ -109,6 +116,7 @@ class RestoreAfterLossTest {
     private void loseEveryDisk() {
         StoppedCluster stopped = new StoppedCluster(scene.cluster, scene.cluster.names());
         scene.cluster.names().forEach(stopped::wipe);
+        endFault.run();
         var _ = stopped.recover(new Declarations(Set.of(), Set.of(), true));
         stopped.start();
     }

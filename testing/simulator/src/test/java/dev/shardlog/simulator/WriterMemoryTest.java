@@ -8,7 +8,6 @@ import dev.shardlog.cluster.Shard;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Condition;
-import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -121,16 +120,11 @@ class WriterMemoryTest {
         assertEveryJobIsRemembered();
     }
 
-    /** So many resends at once can fill a writer's queue. One that is turned away for that is sent once more. */
     private void assertEveryJobIsRemembered() {
         Map<Scene.Call, CompletableFuture<Ack>> resent = new LinkedHashMap<>();
         jobs.keySet().forEach(call -> resent.put(call, call.send()));
-        resent.values().forEach(answer -> scene.until("an answer to the resend", answer::isDone));
-        jobs.forEach((call, ack) -> assertThat(scene.world.await(resent.get(call)
-                        .exceptionallyCompose(error -> Failure.of(error).kind() == Failure.Kind.OVERLOADED
-                                ? call.send()
-                                : CompletableFuture.failedFuture(error))))
-                .isEqualTo(ack));
+        jobs.forEach(
+                (call, ack) -> assertThat(scene.world.await(resent.get(call))).isEqualTo(ack));
     }
 
     private Condition condition(String writer) {

@@ -139,7 +139,8 @@ public final class ReplicaSelector {
         long nowNs = loop.nowNs();
         double least = Double.MAX_VALUE;
         for (int i = 0; i < replicas.size() && least > 0; i++) {
-            // One that is shunned or silent has no room to offer, but its refusals count, and so does its word that it is only cold.
+            // One that is shunned or silent has no room to offer, but its refusals count, and so does its word that it
+            // is only cold.
             ReplicaLoad load = loadOf(replicas.get(i));
             double backlog = load.standingBacklog(nowNs);
             if (backlog > 1 || load.isCold(nowNs) || (!load.isSilent(nowNs) && isUsable(state, replicas.get(i)))) {

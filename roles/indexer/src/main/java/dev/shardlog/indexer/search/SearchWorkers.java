@@ -1,8 +1,8 @@
 package dev.shardlog.indexer.search;
 
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.query.messages.Load;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
