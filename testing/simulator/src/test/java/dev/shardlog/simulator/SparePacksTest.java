@@ -134,6 +134,28 @@ final class SparePacksTest {
         assertThat(scene.verify()).isOne();
     }
 
+    @Test
+    void afterTheLossOfEveryDiskAllWritesWaitForTheLastShardAndThenGoOn() {
+        Scene scene = new Scene(1, new SimCluster.Shape(2, 3, 1, 1, 3, 1, 1, Duration.ofHours(1)), BROKERS);
+        scene.call(1).await();
+        write(scene, 1);
+        StoppedCluster stopped = losing(archiving(scene), Role.values());
+        stopped.recover(ANY_LOSS);
+        SimBucket.Rule unreadable =
+                scene.cluster.bucket().refuse(call -> call.key().startsWith(Keys.packs(Keys.SPARES, 1)));
+        stopped.start();
+        scene.clients.reconnect();
+        scene.until("the other shard's rebuild", () -> !scene.shard(0).chain().isRebuilding());
+        var held = scene.call(0).attempt(Duration.ofSeconds(10));
+        scene.runMillis(15_000);
+        assertThat(scene.shard(1).chain().isRebuilding()).isTrue();
+        assertThat(scene.shard(0).chain().isRebuilding()).isFalse();
+        assertThat(held).isCompletedExceptionally();
+
+        unreadable.lift();
+        assertThat(scene.call(0).await().position()).isPositive();
+    }
+
     private static void drainToBrokers(Scene scene) {
         scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
     }
