@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Most metadata members have synced, and so has this node. Every takeover hears one of those members.
- *   <li>Two other nodes have, and not only members. Two of them have lasting disks, unless no further store or indexer answers.
- *       The rest are told only while the first rule is late.
+ *   <li>Two other nodes have, and not only members. Two of them have lasting disks, unless no further node with one answers.
+ *       Bundled stores may hold the write, and lose their notes with it. So the same must hold without them, unless no other node
+ *       answers. The rest are told only while the first rule is late.
  *   <li>Some node has, and all others are silent. So writes need no node besides their writer and their backend.
  * </ol>
  */
@@ -100,6 +101,10 @@ final class WitnessRounds {
         return node.role() == Role.METADATA || node.role().storesData();
     }
 
+    private static boolean mayHoldCopy(Member node) {
+        return node.role() == Role.OBJECT_STORE;
+    }
+
     private boolean isSilent(Member node) {
         return silent.containsKey(node.name());
     }
@@ -109,7 +114,9 @@ final class WitnessRounds {
         private final byte[] ends;
         private final List<Member> nodes = Witness.allIn(metadata.state());
         private final long beganNs = loop.awakeNs();
-        private final Set<String> told = new HashSet<>();
+        /** When each node was first told. */
+        private final Map<String, Long> told = new HashMap<>();
+
         private final Set<String> synced = new HashSet<>();
         private Loop.@Nullable Timer timer;
         private boolean over;
@@ -137,7 +144,7 @@ final class WitnessRounds {
         private void tell(Member node) {
             String name = node.name();
             long sentNs = loop.awakeNs();
-            told.add(name);
+            told.putIfAbsent(name, sentNs);
             owing.putIfAbsent(name, sentNs);
             silent.replace(name, sentNs);
             CompletableFuture<Done> noted = name.equals(self)
@@ -168,13 +175,20 @@ final class WitnessRounds {
         /** Tells more nodes, and the silent ones again, since a note may have been lost. */
         private void recruit() {
             timer = loop.schedule(loop.timings().witnessHedge(), this::recruit);
+            // An answer to an earlier round does not settle what a node owes to this one.
+            told.forEach((name, sentNs) -> {
+                if (!synced.contains(name)) {
+                    owing.putIfAbsent(name, sentNs);
+                }
+            });
             findSilent();
             nodes.stream()
                     .filter(node -> !synced.contains(node.name()))
-                    .filter(node -> isSilent(node) ? isDueAgain(node) : !told.contains(node.name()))
+                    .filter(node -> isSilent(node) ? isDueAgain(node) : !told.containsKey(node.name()))
                     .sorted(Comparator.comparingLong((Member node) -> silent.getOrDefault(node.name(), Long.MIN_VALUE))
                             .thenComparing(node -> !node.up())
                             .thenComparing(node -> !hasLastingDisk(node))
+                            .thenComparing(WitnessRounds::mayHoldCopy)
                             .thenComparing(Member::role))
                     .limit(Math.max(RECRUITS_AT_ONCE, told.size() / 2))
                     .toList()
@@ -194,16 +208,22 @@ final class WitnessRounds {
         }
 
         private boolean hasUsualOnes() {
-            return synced.contains(self) && 2 * Witness.membersAmong(othersSynced()) > Witness.membersAmong(nodes);
+            return synced.contains(self) && 2 * Witness.membersAmong(othersSynced(nodes)) > Witness.membersAmong(nodes);
         }
 
         private boolean hasStandIns() {
-            List<Member> others = othersSynced();
+            List<Member> withoutCopy = nodes.stream().filter(node -> !mayHoldCopy(node)).toList();
+            return hasStandInsAmong(nodes)
+                    && (hasStandInsAmong(withoutCopy) || withoutCopy.stream().allMatch(this::hasSyncedOrIsSilent));
+        }
+
+        private boolean hasStandInsAmong(List<Member> candidates) {
+            List<Member> others = othersSynced(candidates);
             return others.size() >= 2
                     && Witness.membersAmong(others) < others.size()
                     && (others.stream().filter(WitnessRounds::hasLastingDisk).count() >= 2
-                            || nodes.stream()
-                                    .filter(node -> node.role().storesData())
+                            || candidates.stream()
+                                    .filter(WitnessRounds::hasLastingDisk)
                                     .allMatch(this::hasSyncedOrIsSilent));
         }
 
@@ -211,8 +231,8 @@ final class WitnessRounds {
             return synced.contains(node.name()) || isSilent(node);
         }
 
-        private List<Member> othersSynced() {
-            return nodes.stream()
+        private List<Member> othersSynced(List<Member> candidates) {
+            return candidates.stream()
                     .filter(node -> synced.contains(node.name()) && !node.name().equals(self))
                     .toList();
         }
