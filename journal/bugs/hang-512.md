@@ -12,4 +12,4 @@
 
 **Cost.** None. No release has written a witness's file.
 
-**Where else I looked.** By reading, `seen-version` passes for `seen-ends` in the same way. Release 0.5.0 wrote both formats, and they are unchanged. That swap was not tried.
+**Where else I looked.** By reading, `seen-version` passes for `seen-ends` in the same way. That became [hang-610](hang-610.md).

@@ -17,6 +17,7 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -34,6 +35,9 @@ import java.time.Duration;
  * </pre>
  */
 public final class DataFolder implements AutoCloseable {
+    static final String LOCK = "lock";
+
+    private static final String STATE = "state";
     private static final Duration SCRUB_EVERY = Duration.ofSeconds(20);
 
     private final Path folder;
@@ -50,13 +54,17 @@ public final class DataFolder implements AutoCloseable {
 
     public static DataFolder claim(Path folder, NodeConfig node) throws IOException {
         Disk top = new FolderDisk(folder);
-        FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+        FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
         try {
             if (lock.tryLock() == null) {
                 throw Failure.conflict("another process is using " + folder);
             }
             FolderLabel label = new FolderLabel(top, folder.toString(), node.cluster(), node.name());
-            label.claim();
+            if (Files.isDirectory(folder.resolve(STATE))) {
+                label.claim(new FolderDisk(folder.resolve(STATE)));
+            } else {
+                label.claim();
+            }
             return new DataFolder(folder, top, lock, label);
         } catch (IOException | Failure refused) {
             lock.close();
@@ -97,7 +105,7 @@ public final class DataFolder implements AutoCloseable {
 
     /** The folder of the role's files. */
     public Path state() {
-        return folder.resolve("state");
+        return folder.resolve(STATE);
     }
 
     public Disk disk() throws IOException {

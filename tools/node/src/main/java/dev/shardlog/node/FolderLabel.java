@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,12 +42,16 @@ final class FolderLabel {
         this.earlierOwner = "shardlog 1 " + cluster + " " + node;
     }
 
-    /** Labels a folder that has no label. Refuses one that is another node's, or that cannot be shown to be ours. */
-    void claim() throws IOException {
+    /**
+     * Labels a folder that has no label. Refuses one that is another node's, or that cannot be shown to be ours.
+     *
+     * @param subfolders where else a label may lie that has swapped names
+     */
+    void claim(Disk... subfolders) throws IOException {
         List<String> found = new ArrayList<>();
         for (String name : NAMES) {
             if (disk.names().contains(name)) {
-                found.add(read(name));
+                found.add(read(disk, name));
             }
         }
         for (String label : found) {
@@ -55,7 +60,9 @@ final class FolderLabel {
                 throw Failure.conflict(folder + " belongs to '" + named + "', and this node is '" + owner + "'");
             }
         }
-        if (!found.isEmpty() && found.stream().map(FolderLabel::firstLine).noneMatch(this::isOurs)) {
+        if (!found.isEmpty()
+                && found.stream().map(FolderLabel::firstLine).noneMatch(this::isOurs)
+                && !isMisplaced(subfolders)) {
             throw Failure.conflict("the label of " + folder
                     + " has no sound checksum, so it is damaged or another node's."
                     + " It reads '" + firstLine(found.getFirst()).replaceAll("\\P{Print}+", "?")
@@ -68,14 +75,31 @@ final class FolderLabel {
     /** Rewrites each copy that is missing, old or damaged. */
     void mend() throws IOException {
         for (String name : NAMES) {
-            String label = read(name);
+            String label = read(disk, name);
             if (!label.equals(labelOf(owner))) {
-                if (!label.isEmpty() && !label.equals(earlierOwner + "\n") && !label.equals(labelOf(earlierOwner))) {
+                if (!label.isEmpty() && !isOurWholeLabel(label)) {
                     LOG.warn("{}/{} is damaged, and is written afresh", folder, name);
                 }
                 write(name);
             }
         }
+    }
+
+    private boolean isMisplaced(Disk... subfolders) throws IOException {
+        for (Disk place : Stream.concat(Stream.of(disk), Stream.of(subfolders)).toList()) {
+            for (String name : place.list()) {
+                // To close any handle on the lock's file would release the lock.
+                if (!name.equals(DataFolder.LOCK) && isOurWholeLabel(read(place, name))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean isOurWholeLabel(String label) {
+        return List.of(labelOf(owner), labelOf(earlierOwner), earlierOwner + "\n")
+                .contains(label);
     }
 
     private boolean isOurs(String named) {
@@ -92,7 +116,7 @@ final class FolderLabel {
     }
 
     /** Gives nothing for a copy that is missing. */
-    private String read(String name) throws IOException {
+    private static String read(Disk disk, String name) throws IOException {
         if (!disk.names().contains(name)) {
             return "";
         }

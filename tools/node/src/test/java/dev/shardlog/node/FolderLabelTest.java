@@ -50,6 +50,19 @@ class FolderLabelTest {
     }
 
     @Test
+    void aLabelIsFoundAfterBothCopiesHaveSwappedNamesWithOtherFiles() throws IOException {
+        labelOf("broker-1").claim();
+        disk.replace("seen-version", new byte[36]);
+        disk.replace("seen-ends", new byte[12]);
+        disk.swapFiles("owner", "seen-version");
+        disk.swapFiles("owner.copy", "seen-ends");
+
+        assertThatThrownBy(labelOf("broker-2")::claim).hasMessageContaining("another node's");
+        labelOf("broker-1").claim();
+        assertServesOnlyTheFirstBroker();
+    }
+
+    @Test
     void aRunningNodeMendsBothCopies() throws IOException {
         labelOf("broker-1").claim();
         List.of("owner", "owner.copy").forEach(name -> disk.makeUnreadable(name, 0));

@@ -1,5 +1,6 @@
 package dev.shardlog.cluster.backends;
 
+import dev.shardlog.cluster.FileKind;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
@@ -18,12 +19,11 @@ import java.util.List;
  * | crc | length | ends |
  * </pre>
  *
- * <p>The checksum is masked, so that these files and the others in their folder cannot pass for each other.
+ * <p>The checksum is that of their {@link FileKind}.
  */
 public final class WitnessFiles {
     static final List<String> NAMES = List.of("witnessed-1", "witnessed-2");
     private static final int HEADER_BYTES = 8;
-    private static final int CRC_MASK = 0x5749544e;
     private static final int MAX_BYTES = 16 << 20;
 
     private final Disk disk;
@@ -73,15 +73,10 @@ public final class WitnessFiles {
             byte[] bytes = new byte[Math.clamp(file.size(), HEADER_BYTES, MAX_BYTES)];
             file.salvage(0, ByteBuffer.wrap(bytes));
             int length = Bytes.getInt(bytes, Bytes.CRC_BYTES);
-            return length >= HEADER_BYTES && length <= bytes.length && Bytes.isIntact(toggleMask(bytes), 0, length)
+            return length >= HEADER_BYTES && length <= bytes.length && FileKind.WITNESSED.isIntact(bytes, length)
                     ? Arrays.copyOfRange(bytes, HEADER_BYTES, length)
                     : new byte[0];
         }
-    }
-
-    private static byte[] toggleMask(byte[] record) {
-        Bytes.putInt(record, 0, Bytes.getInt(record, 0) ^ CRC_MASK);
-        return record;
     }
 
     Done store(byte[] ends) throws IOException {
@@ -92,7 +87,7 @@ public final class WitnessFiles {
             if (file.size() == 0) {
                 disk.syncFolder();
             }
-            file.write(0, ByteBuffer.wrap(toggleMask(Bytes.stamp(bytes))));
+            file.write(0, ByteBuffer.wrap(FileKind.WITNESSED.stamp(bytes)));
             file.sync();
         }
         next = 1 - next;

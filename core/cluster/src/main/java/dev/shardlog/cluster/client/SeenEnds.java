@@ -1,15 +1,13 @@
 package dev.shardlog.cluster.client;
 
+import dev.shardlog.cluster.FileKind;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.backends.KnownEnds;
-import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 
 /**
@@ -23,7 +21,6 @@ public final class SeenEnds {
     public static final String FILE = "seen-ends";
 
     private static final Duration GAP = Duration.ofSeconds(1);
-    private static final int MAX_BYTES = 1 << 20;
 
     private final Loop loop;
     private final Metadata metadata;
@@ -48,20 +45,7 @@ public final class SeenEnds {
 
     /** Gives {@link KnownEnds#NONE} if the file is missing or damaged. */
     public static KnownEnds read(Disk disk) {
-        try {
-            if (!disk.names().contains(FILE)) {
-                return KnownEnds.NONE;
-            }
-            try (Disk.File file = disk.open(FILE)) {
-                byte[] bytes = new byte[Math.clamp(file.size(), Bytes.CRC_BYTES, MAX_BYTES)];
-                file.salvage(0, ByteBuffer.wrap(bytes));
-                return Bytes.isIntact(bytes)
-                        ? KnownEnds.decode(ByteBuffer.wrap(bytes).position(Bytes.CRC_BYTES))
-                        : KnownEnds.NONE;
-            }
-        } catch (IOException fatal) {
-            throw new UncheckedIOException(fatal);
-        }
+        return new KnownEnds(SeenFiles.ends(disk));
     }
 
     private void update() {
@@ -83,23 +67,7 @@ public final class SeenEnds {
                 }));
     }
 
-    /** A file that was missing or damaged is made anew, since its length is part of it. */
     private Done write(KnownEnds ends, boolean isNew) throws IOException {
-        byte[] positions = ends.encode();
-        byte[] bytes = ByteBuffer.allocate(Bytes.CRC_BYTES + positions.length)
-                .putInt(0)
-                .put(positions)
-                .array();
-        if (isNew && disk.names().contains(FILE)) {
-            disk.delete(FILE);
-        }
-        try (Disk.File file = disk.open(FILE)) {
-            file.write(0, ByteBuffer.wrap(Bytes.stamp(bytes)));
-            file.sync();
-        }
-        if (isNew) {
-            disk.syncFolder();
-        }
-        return Done.DONE;
+        return SeenFiles.write(disk, FILE, FileKind.SEEN_ENDS, ends.positions(), isNew);
     }
 }

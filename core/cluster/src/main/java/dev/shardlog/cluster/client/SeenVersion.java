@@ -1,17 +1,15 @@
 package dev.shardlog.cluster.client;
 
 import dev.shardlog.cluster.ArchiveState;
+import dev.shardlog.cluster.FileKind;
 import dev.shardlog.cluster.Seen;
-import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.List;
 
 /**
  * Keeps the newest version of the metadata that a node has seen, so that its next run takes no
@@ -25,8 +23,6 @@ import java.util.Arrays;
 public final class SeenVersion {
     public static final String FILE = "seen-version";
 
-    private static final int OLD_BYTES = Bytes.CRC_BYTES + 2 * Long.BYTES;
-    private static final int BYTES = OLD_BYTES + 2 * Long.BYTES;
     private static final Duration GAP = Duration.ofSeconds(1);
     /** A lone member has no other check on its disk. */
     private static final Duration GAP_FOR_LONE_MEMBER = Duration.ofMillis(50);
@@ -58,41 +54,18 @@ public final class SeenVersion {
 
     /** Gives {@link Seen#NOTHING} if the file is missing or damaged. */
     public static Seen read(Disk disk) {
-        byte[] bytes = contents(disk);
-        ByteBuffer fields = ByteBuffer.wrap(bytes).position(Bytes.CRC_BYTES);
-        if (Bytes.isIntact(bytes)) {
-            return new Seen(fields.getLong(), fields.getLong());
-        }
-        return Bytes.isIntact(Arrays.copyOf(bytes, OLD_BYTES)) ? new Seen(fields.getLong(), 0) : Seen.NOTHING;
+        List<Long> fields = SeenFiles.version(disk);
+        return new Seen(fields.get(0), fields.get(1));
     }
 
     /** The latest {@linkplain ArchiveState#debt debt} that the node has noted, or 0. */
     public static long readDebt(Disk disk) {
-        return readField(disk, OLD_BYTES);
+        return SeenFiles.version(disk).get(2);
     }
 
     /** The version that the node knows the archive to have reached, or 0. */
     public static long readArchived(Disk disk) {
-        return readField(disk, OLD_BYTES + Long.BYTES);
-    }
-
-    private static long readField(Disk disk, int offset) {
-        byte[] bytes = contents(disk);
-        return Bytes.isIntact(bytes) ? Bytes.getLong(bytes, offset) : 0;
-    }
-
-    private static byte[] contents(Disk disk) {
-        byte[] bytes = new byte[BYTES];
-        try {
-            if (disk.names().contains(FILE)) {
-                try (Disk.File file = disk.open(FILE)) {
-                    file.salvage(0, ByteBuffer.wrap(bytes));
-                }
-            }
-        } catch (IOException fatal) {
-            throw new UncheckedIOException(fatal);
-        }
-        return bytes;
+        return SeenFiles.version(disk).get(3);
     }
 
     private void update() {
@@ -117,20 +90,7 @@ public final class SeenVersion {
     }
 
     private Done write(Seen seen, long debt, long archived, boolean isNew) throws IOException {
-        byte[] bytes = ByteBuffer.allocate(BYTES)
-                .putInt(0)
-                .putLong(seen.version())
-                .putLong(seen.era())
-                .putLong(debt)
-                .putLong(archived)
-                .array();
-        try (Disk.File file = disk.open(FILE)) {
-            file.write(0, ByteBuffer.wrap(Bytes.stamp(bytes)));
-            file.sync();
-        }
-        if (isNew) {
-            disk.syncFolder();
-        }
-        return Done.DONE;
+        return SeenFiles.write(
+                disk, FILE, FileKind.SEEN_VERSION, List.of(seen.version(), seen.era(), debt, archived), isNew);
     }
 }
