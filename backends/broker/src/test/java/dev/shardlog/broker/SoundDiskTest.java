@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry;
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.StorageFault;
 import dev.shardlog.testkit.TestAppender;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that was never emptied does not count as a lost one. */
 class SoundDiskTest {
+    private static final List<String> LISTS = List.of("receipts-a", "receipts-b");
     private static final List<String> NEW = List.of("X", "Y", "Z");
 
     private final Scene scene = new Scene();
@@ -40,6 +44,54 @@ class SoundDiskTest {
         assertThat(scene.holding("A", SEGMENT).runsSinceEmpty()).isEmpty();
         assertThat(scene.recover("S")).isEqualTo(10);
         scene.assertReadable(writer, 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1500, 5000})
+    void brokersThatLackOnlyTheirListsDoNotCountAsEmptied(int idleMillis) {
+        TestAppender writer = writtenAndKilled(idleMillis);
+        for (String name : List.of("A", "B")) {
+            LISTS.forEach(scene.brokers.disk(name)::loseFile);
+            scene.brokers.restart(name, scene.brokers.disk(name));
+        }
+        scene.brokers.restart("C", scene.brokers.emptyDisk());
+
+        assertThat(scene.holding("A", SEGMENT).runsSinceEmpty()).isEmpty();
+        assertThat(scene.recover("S")).isEqualTo(10);
+        scene.assertReadable(writer, 10);
+    }
+
+    @Test
+    void anotherFileWithAPlainChecksumUnderAListsNameIsOnlyDamage() throws IOException {
+        TestAppender writer = writtenAndKilled(2500);
+        for (String name : scene.brokers.names()) {
+            byte[] seenEnds = ByteBuffer.allocate(12).putInt(0).putLong(10).array();
+            scene.brokers.disk(name).replace("receipts-a", Bytes.stamp(seenEnds));
+            scene.brokers.restart(name, scene.brokers.disk(name));
+        }
+
+        assertThat(scene.recover("S")).isEqualTo(10);
+        scene.assertReadable(writer, 10);
+    }
+
+    @Test
+    void anEmptyFileUnderAListsNameDoesNotMakeAnEmptiedDiskSound() {
+        writtenAndKilled(0);
+        SimDisk disk = scene.brokers.emptyDisk();
+        scene.brokers.restart("A", disk);
+        scene.runMillis(2500);
+        scene.brokers.node("A").kill();
+        disk.swapFiles("receipts-a", "receipts-log-a");
+        scene.brokers.restart("A", disk);
+
+        assertThat(scene.holding("A", SEGMENT).runsSinceEmpty()).isNotEmpty();
+    }
+
+    private TestAppender writtenAndKilled(int idleMillis) {
+        TestAppender writer = scene.written(SEGMENT, 10, 500);
+        scene.runMillis(idleMillis);
+        scene.brokers.names().forEach(name -> scene.brokers.node(name).kill());
+        return writer;
     }
 
     @ParameterizedTest

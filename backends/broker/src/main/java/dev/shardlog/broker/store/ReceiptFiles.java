@@ -52,7 +52,8 @@ public final class ReceiptFiles {
         static final Contents NOTHING = new Contents(List.of(), List.of());
     }
 
-    private record Folder(List<Contents> lists, boolean hasLogs) {}
+    /** @param lists what the sound lists say */
+    private record Folder(List<Contents> lists, boolean isMarkedEmpty) {}
 
     private final Loop loop;
     private final Disk disk;
@@ -103,10 +104,9 @@ public final class ReceiptFiles {
             List<Long> runs = found.stream()
                     .flatMap(contents -> contents.runsSinceEmpty().stream())
                     .toList();
-            // A disk only ever stops being new, so one file that says so is enough. Logs are made after the lists. So
-            // logs alone are what a broker made again when its folder was emptied under it, and so are any data files.
+            // A disk only ever stops being new, so one file that says so is enough.
             boolean isNew = found.isEmpty()
-                    ? store.isEmpty() || folder.hasLogs()
+                    ? store.isEmpty() || folder.isMarkedEmpty()
                     : found.stream()
                             .noneMatch(contents -> contents.runsSinceEmpty().isEmpty());
             if (isNew) {
@@ -218,28 +218,30 @@ public final class ReceiptFiles {
 
     static List<String> namesOn(Disk disk) throws IOException {
         return disk.names().stream()
-                .filter(name -> NAMES.contains(name) || ReceiptLog.NAMES.contains(name))
+                .filter(name -> NAMES.contains(name) || ReceiptLog.NAMES.contains(name) || EmptyMark.isNamed(name))
                 .sorted()
                 .toList();
     }
 
     /** If a data file has come to bear a receipt's name, it gets the name of {@code id} rather than be overwritten. */
     static boolean rescueBlocks(Disk disk, String name, long id) throws IOException {
-        try (Disk.File file = disk.open(name)) {
-            // A data file's header may be damaged too, so its size is the only sign.
-            boolean holdsBlocks =
-                    file.size() > FileFrames.FIRST_AT && !ReceiptLog.isIn(file) && soundBytes(file) == null;
-            if (!holdsBlocks) {
-                return false;
-            }
+        if (!holdsBlocks(disk, name)) {
+            return false;
         }
-        // A folder with no list passes for an emptied one, so one of the names is in use at every moment.
+        // A folder with no list may pass for an emptied one, so one of the names is in use at every moment.
         List<String> lists = NAMES.contains(name) ? NAMES : List.of();
         markMissingAsDamaged(disk, lists);
         disk.rename(name, DataFile.nameOf(id));
         disk.syncFolder();
         markMissingAsDamaged(disk, lists);
         return true;
+    }
+
+    static boolean holdsBlocks(Disk disk, String name) throws IOException {
+        try (Disk.File file = disk.open(name)) {
+            // A data file's header may be damaged too, so its size is the only sign.
+            return file.size() > FileFrames.FIRST_AT && !ReceiptLog.isIn(file) && listIn(file) == null;
+        }
     }
 
     private static void markMissingAsDamaged(Disk disk, List<String> lists) throws IOException {
@@ -267,45 +269,55 @@ public final class ReceiptFiles {
                         .toList());
     }
 
-    /** Gives what each sound file says. Files that are all damaged still say that the disk is not an empty one. */
+    /** Lists that are all damaged still say that the disk is not an empty one, unless it is marked as that. */
     private Folder load() throws IOException {
         List<Contents> found = new ArrayList<>();
         List<String> names = namesOn(disk);
         List<String> lists = names.stream().filter(NAMES::contains).toList();
+        boolean beganEmpty = names.contains(EmptyMark.BEGAN_EMPTY.file);
         for (String name : lists) {
             try (Disk.File file = disk.open(name)) {
-                byte[] bytes = soundBytes(file);
-                if (bytes != null) {
-                    found.add(
-                            bytes.length == 0
-                                    ? Contents.NOTHING
-                                    : Wire.decode(
-                                            Arrays.copyOfRange(bytes, Bytes.CRC_BYTES, bytes.length), Contents.class));
+                Contents contents = listIn(file);
+                // Any empty file looks like a list that has nothing to say.
+                if (contents != null && !(beganEmpty && file.size() == 0)) {
+                    found.add(contents);
                 }
             }
         }
         return new Folder(
-                found.isEmpty() && !lists.isEmpty() ? List.of(Contents.NOTHING) : found, names.size() > lists.size());
+                found.isEmpty() && !lists.isEmpty() && !beganEmpty ? List.of(Contents.NOTHING) : found,
+                beganEmpty || names.contains(EmptyMark.EMPTIED.file));
     }
 
-    /** Returns null unless the file is a sound receipt. */
-    private static byte @Nullable [] soundBytes(Disk.File file) throws IOException {
+    /** Returns null unless the file is a sound list. */
+    private static @Nullable Contents listIn(Disk.File file) throws IOException {
         byte[] bytes = new byte[(int) Math.min(file.size(), MAX_BYTES)];
-        return file.salvage(0, ByteBuffer.wrap(bytes))
-                        && (bytes.length == 0 || (bytes.length > Bytes.CRC_BYTES && Bytes.isIntact(bytes)))
-                ? bytes
-                : null;
+        if (bytes.length == 0) {
+            return Contents.NOTHING;
+        }
+        if (!file.salvage(0, ByteBuffer.wrap(bytes)) || bytes.length <= Bytes.CRC_BYTES || !Bytes.isIntact(bytes)) {
+            return null;
+        }
+        try {
+            return Wire.decode(Arrays.copyOfRange(bytes, Bytes.CRC_BYTES, bytes.length), Contents.class);
+        } catch (Failure anotherKindOfFile) {
+            return null;
+        }
     }
 
     /** Each is replaced whole: a file that a crash left empty would say that the disk has lost nothing. */
     private Done create(Contents contents) throws IOException {
+        if (!contents.runsSinceEmpty().isEmpty()) {
+            EmptyMark.BEGAN_EMPTY.set(disk);
+        }
         for (String name : NAMES) {
             disk.replace(name, encode(contents));
         }
         for (String name : ReceiptLog.NAMES) {
             disk.replace(name, new byte[0]);
         }
-        return Done.DONE;
+        EmptyMark.EMPTIED.clear(disk);
+        return unmarkAfter(contents);
     }
 
     private Done store(String name, Contents contents) throws IOException {
@@ -314,6 +326,13 @@ public final class ReceiptFiles {
             file.write(0, ByteBuffer.wrap(bytes));
             file.truncate(bytes.length);
             file.sync();
+        }
+        return unmarkAfter(contents);
+    }
+
+    private Done unmarkAfter(Contents listed) throws IOException {
+        if (listed.runsSinceEmpty().isEmpty()) {
+            EmptyMark.BEGAN_EMPTY.clear(disk);
         }
         return Done.DONE;
     }

@@ -117,7 +117,12 @@ final class ReceiptLog {
         String name = NAMES.get((int) (turns % NAMES.size()));
         long from = position;
         long id = unusedId;
-        return worker.run(() -> ReceiptFiles.rescueBlocks(disk, name, id) ? -1 : store(name, from, receipts, keptBytes))
+        return worker.run(() -> {
+                    if (!isMidTurn(from)) {
+                        markIfALogIsMissing();
+                    }
+                    return ReceiptFiles.rescueBlocks(disk, name, id) ? -1 : store(name, from, receipts, keptBytes);
+                })
                 .thenCompose(next -> {
                     if (next < 0) {
                         store.adopt(id);
@@ -129,9 +134,26 @@ final class ReceiptLog {
                 });
     }
 
+    private static boolean isMidTurn(long position) {
+        return position > 0 && position < Long.MAX_VALUE;
+    }
+
+    /** Opening a log makes it again, and a folder that was emptied would then look like one that lacks only its lists. */
+    private void markIfALogIsMissing() throws IOException {
+        if (!disk.names().containsAll(NAMES)) {
+            EmptyMark.EMPTIED.set(disk);
+        }
+    }
+
     /** Returns the position that follows. A file keeps its size while about that much is used, as growing slows a sync. */
     private long store(String name, long from, byte[] receipts, long keptBytes) throws IOException {
         try (Disk.File file = disk.open(name)) {
+            if (file.size() == 0 && isMidTurn(from)) {
+                EmptyMark.EMPTIED.set(disk);
+            } else if (file.size() == 0) {
+                // It may have vanished just before it was opened.
+                markIfALogIsMissing();
+            }
             if (file.size() / 2 > keptBytes) {
                 file.truncate(keptBytes);
             }
