@@ -212,7 +212,8 @@ final class WitnessRounds {
         }
 
         private boolean hasStandIns() {
-            List<Member> withoutCopy = nodes.stream().filter(node -> !mayHoldCopy(node)).toList();
+            List<Member> withoutCopy =
+                    nodes.stream().filter(node -> !mayHoldCopy(node)).toList();
             return hasStandInsAmong(nodes)
                     && (hasStandInsAmong(withoutCopy) || withoutCopy.stream().allMatch(this::hasSyncedOrIsSilent));
         }

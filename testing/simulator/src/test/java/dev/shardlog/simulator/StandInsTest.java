@@ -4,20 +4,20 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Member;
-import dev.shardlog.cluster.client.Membership;
-import dev.shardlog.cluster.backends.DiskWitness;
-import dev.shardlog.testkit.SimDisk;
-import dev.shardlog.testkit.SimNode;
-import java.util.Map;
-import java.util.TreeMap;
-import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.DiskWitness;
 import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.cluster.backends.WitnessFiles;
+import dev.shardlog.cluster.client.Membership;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,12 +96,19 @@ class StandInsTest {
     })
     void storesThatMayHoldAWriteTakeNoOtherWitnessesPlace(String dead, String wanted, int count) {
         Map<String, SimDisk> disks = new TreeMap<>();
-        cluster.names().forEach(name -> disks.put(name, cluster.witnessFolder(cluster.node(name).disk())));
+        cluster.names()
+                .forEach(name ->
+                        disks.put(name, cluster.witnessFolder(cluster.node(name).disk())));
         List.of("store-1", "store-2", "store-3").forEach(name -> disks.put(name, joinAsStore(name)));
         scene.runMillis(1000);
         writeAndFindLastingNotes();
-        scene.world.wires().setExtraDelay(message -> Duration.ofMillis(
-                message.request() instanceof Witness.Note && message.to().matches(wanted) ? 60 : 0));
+        scene.world
+                .wires()
+                .setExtraDelay(message -> Duration.ofMillis(
+                        message.request() instanceof Witness.Note
+                                        && message.to().matches(wanted)
+                                ? 60
+                                : 0));
         cluster.names().stream()
                 .filter(name -> name.matches(dead))
                 .forEach(name -> cluster.node(name).kill());
