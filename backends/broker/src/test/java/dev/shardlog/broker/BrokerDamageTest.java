@@ -1,5 +1,6 @@
 package dev.shardlog.broker;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static dev.shardlog.broker.Scene.SEGMENT;
 import static dev.shardlog.broker.Scene.between;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -448,8 +449,26 @@ class BrokerDamageTest {
         scene.assertHolds("A", writer, 30);
     }
 
+    /** The file's id unmasks its blocks, and is taken only from these three places. */
     @Test
-    @KnownBug(id = "hang-10", failsWith = "A had it, and has lost it to damage")
+    @KnownBug(id = "loss-671", failsWith = "the sound blocks are found")
+    void blocksOutliveTheirFilesNameHeaderAndFirstFrame() {
+        TestAppender writer = writtenWithoutC();
+        scene.client("W").kill();
+        scene.brokers.node("A").kill();
+        scene.brokers.node("B").kill();
+        SimDisk disk = scene.brokers.disk("A");
+        String file = scene.placesOf("A", block(writer, 9)).getFirst().file();
+        assertThat(scene.placesOf("A", block(writer, 9)).getFirst().at()).isGreaterThan(8192);
+        disk.overwrite(file, 0, new byte[8192]);
+        disk.swapFiles(file, "receipts-a");
+        scene.brokers.restart("A", disk);
+        scene.runMillis(3000);
+
+        assertThat(scene.holding("A", SEGMENT).held().contains(9)).as("the sound blocks are found").isTrue();
+    }
+
+    @Test
     void damageToTheOnlyCopyOfAnUnconfirmedBlockDoesNotHoldATakeover() {
         TestAppender writer = scene.written(3);
         scene.appendExceptTo(writer, "BC");
@@ -460,6 +479,6 @@ class BrokerDamageTest {
         scene.brokers.losePowerAndRestart();
         scene.runMillis(3000);
 
-        assertThat(scene.world.await(scene.loglet("S", SEGMENT).findTail())).isEqualTo(3);
+        assertThat(scene.world.await(scene.loglet("S", SEGMENT).findTail(end -> completedFuture(end >= writer.durable())))).isEqualTo(3);
     }
 }

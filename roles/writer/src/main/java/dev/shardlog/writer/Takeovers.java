@@ -51,6 +51,7 @@ final class Takeovers {
     private final SegmentPolicy policy;
     private final TailProbe sightings;
     private final WitnessPoll witnesses;
+    private final Takeover.Releases releases;
     private final BrokerTails brokerTails;
     private final TableBudget tables;
     private final LogOwner events;
@@ -64,6 +65,7 @@ final class Takeovers {
             SegmentPolicy policy,
             TailProbe sightings,
             WitnessPoll witnesses,
+Takeover.Releases releases,
             TableBudget tables,
             LogOwner events) {
         this.tables = tables;
@@ -74,6 +76,7 @@ final class Takeovers {
         this.policy = policy;
         this.sightings = sightings;
         this.witnesses = witnesses;
+this.releases = releases;
         this.brokerTails = new BrokerTails(loop, metadata);
         this.events = events;
     }
@@ -125,7 +128,7 @@ final class Takeovers {
                         .thenCompose(begun -> {
                             claim(owned, owned.wantedBytes);
                             Takeover takeover =
-                                    new Takeover(loop, chain, chains, tuning, events, bytes -> claim(owned, bytes));
+                                    new Takeover(loop, chain, chains, tuning, events, bytes -> claim(owned, bytes), releases);
                             return chain.isRebuilding()
                                     ? takeover.rebuild(scopeOf(state, owned.number))
                                     : takeover.run(wasInDoubt && LogArchive.isKept(state) ? LogArchive.BACKEND : null);

@@ -110,6 +110,7 @@ public final class Writer {
         this.sightings = new TailProbe(loop, network, shards);
         this.witnesses = new WitnessRounds(loop, network, metadata, presence.name(), own);
         this.tables = new TableBudget(shards, tuning.tableBytes());
+WitnessPoll poll = new WitnessPoll(loop, network, metadata);
         this.takeovers = new Takeovers(
                 loop,
                 metadata,
@@ -117,7 +118,8 @@ public final class Writer {
                 tuning.log(),
                 steering,
                 sightings,
-                new WitnessPoll(loop, network, metadata),
+                poll,
+new UnreleasedTails(loop, network, metadata, presence.name(), shards, poll),
                 tables,
                 new Events());
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);

@@ -1,0 +1,99 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.Witness;
+import dev.shardlog.log.Segment;
+import dev.shardlog.testkit.Rot;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.Wires;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The block at position 1 is damaged on the only broker that still has it. Only the witnesses can tell whether it was released. */
+class UnreleasedTailTest {
+    private final Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 1, 0, Duration.ofHours(1)), BROKERS);
+    private final SimCluster cluster = scene.cluster;
+    private SimDisk old;
+    private Wires.Rule missed;
+
+    @BeforeEach
+    void writeOnce() {
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(OBJECTS, true)));
+        scene.runMillis(6000);
+        scene.call(0).await();
+        scene.runMillis(1000);
+        old = cluster.node("broker-2").disk().copy();
+        missed = scene.world.wires().drop(scene.between(scene.owner(0), "broker-3", false));
+    }
+
+    private void loseTheBlockAndRestart(List<String> names) {
+        Segment open = scene.open(0);
+        names.forEach(name -> cluster.node(name).kill());
+        missed.lift();
+        Rot.destroy(cluster.node("broker-1").disk(), open.id(), open.offsetOf(1));
+        names.forEach(name -> cluster.start(name, name.equals("broker-2") ? old : cluster.node(name).disk()));
+    }
+
+    private void sendToOneBroker() {
+        Wires.Rule second = scene.world.wires().drop(scene.between(scene.owner(0), "broker-2", false));
+        scene.app.detach(scene.call(0).sendTo(scene.owner(0)));
+        scene.runMillis(50);
+        cluster.node(scene.owner(0)).kill();
+        second.lift();
+    }
+
+    private void assertWaits() {
+        scene.runMillis(15_000);
+        assertThat(scene.shard(0).isOpen()).as("the shard has opened short").isFalse();
+        assertThat(cluster.condition(scene.owner(0)).waitingFor()).contains("broker-1 had it");
+    }
+
+    @Test
+    void aBlockThatWasNeverReleasedHoldsATakeoverOnlyUntilEveryWitnessIsHeard() {
+        sendToOneBroker();
+        Wires.Rule unheard = scene.world.wires().drop(message -> message.request() instanceof Witness.Ask && message.to().equals("coordinator-1"));
+        loseTheBlockAndRestart(cluster.names());
+        assertWaits();
+        unheard.lift();
+        assertThat(scene.call(0).await().position()).isEqualTo(1);
+        assertThat(scene.verify()).isEqualTo(2);
+    }
+
+    @Test
+    void aBlockThatWasReleasedHoldsIt() {
+        scene.call(0).await();
+        loseTheBlockAndRestart(cluster.names());
+        assertWaits();
+    }
+
+    @Test
+    void witnessesWithNoNoteAtAllProveNothing() {
+        scene.call(0).await();
+        cluster.names().forEach(name -> cluster.node(name).kill());
+        for (String name : cluster.names()) {
+            SimDisk notes = cluster.witnessFolder(cluster.node(name).disk());
+            notes.list().forEach(notes::loseFile);
+        }
+        loseTheBlockAndRestart(cluster.names());
+        assertWaits();
+    }
+
+    @Test
+    void aDeposedWriterThatCouldStillReleaseItHoldsIt() {
+        String writer = scene.owner(0);
+        scene.app.detach(scene.call(0).sendTo(writer));
+        scene.world.wires().hold(scene.between(writer, "broker", true));
+        scene.runMillis(50);
+        scene.world.wires().drop(message -> message.from().equals(writer) && !(message.answer() && message.to().startsWith("writer")));
+        scene.world.wires().drop(message -> message.to().equals(writer) && message.from().startsWith("metadata"));
+        loseTheBlockAndRestart(cluster.names(Role.BROKER));
+        assertWaits();
+    }
+}
