@@ -356,9 +356,9 @@ class SwitchTrapsTest {
         scene.switchTo(OBJECTS);
         scene.call(0).await();
         scene.runMillis(2000);
-        assertThat(reader.position(0)).isEqualTo(1);
+        assertThat(reader.position(0)).as("it has crossed on its writer's word").isEqualTo(2);
+        assertThat(missed.hits()).isPositive();
         missed.lift();
-        scene.until("it has crossed", () -> reader.position(0) == 2);
         assertThat(scene.verify()).isEqualTo(2);
     }
 
