@@ -41,7 +41,8 @@ record Folder(boolean hasRootOrSpare, Set<String> sheets, Set<String> objects) {
      * another, so a header in an odd place proves nothing alone. It blocks.
      */
     static @Nullable ObjectFile openUnlisted(Disk disk, FileCleaner janitor, String name) throws IOException {
-        ObjectFile file = ObjectFile.open(disk, name);
+        ObjectFile first = ObjectFile.open(disk, name);
+        ObjectFile file = first != null ? first : ObjectFile.openBySecondHeader(disk, name);
         if (file == null || file.header().entries().isEmpty()) {
             return null;
         }

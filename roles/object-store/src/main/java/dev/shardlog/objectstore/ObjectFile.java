@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
  * A file that is written once and holds one object or a batch of tombstones. Its methods block.
  *
  * <pre>
- * 0      4        8               12      16               bodyAt
- * | "SLOB" | CRC32C | header length | version | header (CBOR) | the object's bytes |
+ * 0      4        8               12      16                               bodyAt
+ * | "SLOB" | CRC32C | header length | version | header (CBOR) | the same again | the object's bytes |
  *                   '--------- covered by the CRC32C ---------'
  * </pre>
  *
- * The header has a checksum for each 32 KiB of the object, so a ranged read checks only what it touches.
+ * The header has a checksum for each 32 KiB of the object, so a ranged read checks only what it touches. The second copy's
+ * CRC32C is mixed with the file's name, which has a random part, so no object's bytes can pass for it. Version 1 lacks that copy.
  */
 record ObjectFile(String name, Header header, int bodyAt) {
     /** Only the file {@code store} of release 0.2.0 and before has a horizon. */
@@ -32,7 +33,9 @@ record ObjectFile(String name, Header header, int bodyAt) {
     static final String SUFFIX = ".object";
     static final int CHUNK_BYTES = 32 << 10;
     private static final int MAGIC = 0x534C4F42;
-    private static final int VERSION = 1;
+    private static final int FIRST_VERSION = 1;
+    private static final int VERSION = 2;
+    private static final int MAX_SEARCH_BYTES = 4 << 20;
     private static final int PREFIX_BYTES = 16;
 
     /**
@@ -73,9 +76,11 @@ record ObjectFile(String name, Header header, int bodyAt) {
                 .put(encoded)
                 .array();
         Bytes.putInt(head, 4, Bytes.crc32c(head, 8, head.length - 8));
+        byte[] both = ByteBuffer.allocate(2 * head.length).put(head).put(head).array();
+        Bytes.putInt(both, head.length + 4, Bytes.getInt(head, 4) ^ name.hashCode());
         try (Disk.File file = disk.open(name + DRAFT)) {
-            file.write(0, ByteBuffer.wrap(head));
-            file.write(head.length, ByteBuffer.wrap(body));
+            file.write(0, ByteBuffer.wrap(both));
+            file.write(both.length, ByteBuffer.wrap(body));
             file.sync();
         } catch (Failure full) {
             disk.delete(name + DRAFT);
@@ -83,7 +88,7 @@ record ObjectFile(String name, Header header, int bodyAt) {
         }
         disk.rename(name + DRAFT, name);
         disk.syncFolder();
-        return new ObjectFile(name, header, head.length);
+        return new ObjectFile(name, header, both.length);
     }
 
     /** Reads a file's header. Returns null if it is damaged. */
@@ -97,14 +102,37 @@ record ObjectFile(String name, Header header, int bodyAt) {
             }
             byte[] head = new byte[PREFIX_BYTES + length];
             file.read(0, ByteBuffer.wrap(head));
-            if (Bytes.getInt(head, 4) != Bytes.crc32c(head, 8, head.length - 8)) {
-                return null;
-            }
-            checkFormat(name, Bytes.getInt(head, 12), VERSION);
-            return new ObjectFile(name, (Header) Wire.decode(head, PREFIX_BYTES, length, Header.class), head.length);
+            return parse(name, head, 0);
         } catch (Failure unreadable) {
             return null;
         }
+    }
+
+    /** The same from the header's second copy, which starts at its own size. */
+    static @Nullable ObjectFile openBySecondHeader(Disk disk, String name) throws IOException {
+        byte[] bytes;
+        try (Disk.File file = disk.open(name)) {
+            bytes = new byte[(int) Math.min(file.size(), MAX_SEARCH_BYTES)];
+            file.salvage(0, ByteBuffer.wrap(bytes));
+        }
+        for (int at = PREFIX_BYTES; 2 * at <= bytes.length; at++) {
+            if (Bytes.getInt(bytes, at) == MAGIC && Bytes.getInt(bytes, at + 8) == at - PREFIX_BYTES) {
+                return parse(name, Arrays.copyOfRange(bytes, at, 2 * at), name.hashCode());
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable ObjectFile parse(String name, byte[] head, int mask) throws IOException {
+        if ((Bytes.getInt(head, 4) ^ mask) != Bytes.crc32c(head, 8, head.length - 8)) {
+            return null;
+        }
+        int version = Bytes.getInt(head, 12);
+        if (version != FIRST_VERSION) {
+            checkFormat(name, version, VERSION);
+        }
+        Header header = (Header) Wire.decode(head, PREFIX_BYTES, head.length - PREFIX_BYTES, Header.class);
+        return new ObjectFile(name, header, version == FIRST_VERSION ? head.length : 2 * head.length);
     }
 
     static void checkFormat(String name, int found, int known) throws IOException {

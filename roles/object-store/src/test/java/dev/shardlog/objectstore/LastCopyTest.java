@@ -67,8 +67,8 @@ class LastCopyTest {
         store.hosts[2].kill();
         world.await(store.put(0, "a", 1000));
         String damaged = fileOf(0, "a");
-        store.disk(0).flipBit(damaged, IN_HEADER);
-        store.disk(1).flipBit(fileOf(1, "a"), IN_HEADER);
+        store.flipHeaders(0, damaged);
+        store.flipHeaders(1, fileOf(1, "a"));
         if (otherDiskIsLost) {
             store.restart(1, store.emptyDisk());
         }
@@ -76,7 +76,7 @@ class LastCopyTest {
         assertThatThrownBy(() -> world.await(store.get(2, "a"))).isInstanceOf(Failure.class);
         assertThat(store.nodes[0].waitingFor()).contains(damaged);
 
-        store.disk(0).flipBit(damaged, IN_HEADER);
+        store.flipHeaders(0, damaged);
         store.powerCycle();
         assertThat(world.await(store.get(2, "a"))).contains(1000);
     }
@@ -89,14 +89,14 @@ class LastCopyTest {
         store.hosts[2].kill();
         world.await(store.put(0, "a", 1000));
         String damaged = fileOf(0, "a");
-        store.disk(0).flipBit(damaged, IN_HEADER);
+        store.flipHeaders(0, damaged);
         store.restart(1, old);
         store.powerCycle();
 
         assertThatThrownBy(() -> world.await(store.get(2, "a"))).isInstanceOf(Failure.class);
         assertThat(store.nodes[0].waitingFor()).contains(damaged);
 
-        store.disk(0).flipBit(damaged, IN_HEADER);
+        store.flipHeaders(0, damaged);
         store.powerCycle();
         assertThat(world.await(store.get(2, "a"))).contains(1000);
     }
@@ -106,10 +106,23 @@ class LastCopyTest {
         world.await(store.put(0, "a", 100));
         store.settle();
         putOnOneNode(0, BucketContract.bytes(200));
-        store.disk(0).flipBit(fileOf(0, "a"), IN_HEADER);
+        store.flipHeaders(0, fileOf(0, "a"));
         store.restart(0, store.disk(0));
         store.settle();
         assertThat(world.await(store.get(0, "a"))).contains(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4, 11, 15, IN_HEADER})
+    void oneDamagedHeaderOfAnUnacknowledgedPutStopsNothingAfterAPowerLoss(int at) {
+        world.await(store.put(0, "a", 100));
+        store.settle();
+        putOnOneNode(0, BucketContract.bytes(200));
+        store.disk(0).flipBit(fileOf(0, "a"), at);
+        store.powerCycle();
+        assertThat(store.nodes[0].waitingFor()).doesNotContain("delete them");
+        store.settle();
+        assertThat(world.await(store.get(0, "a"))).contains(200);
     }
 
     /** The disks are the same as if the put had been acknowledged, and its second disk had come back old. */
@@ -119,7 +132,7 @@ class LastCopyTest {
         store.settle();
         putOnOneNode(0, BucketContract.bytes(200));
         String damaged = fileOf(0, "a");
-        store.disk(0).flipBit(damaged, IN_HEADER);
+        store.flipHeaders(0, damaged);
         store.powerCycle();
         assertThat(store.nodes[0].waitingFor()).contains(damaged, "delete them");
 
@@ -135,7 +148,7 @@ class LastCopyTest {
         store.settle();
         world.await(store.put(0, "a", 1000));
         world.runUntil(Duration.ofSeconds(1), "three copies", () -> store.copies("a") == 3);
-        store.disk(0).flipBit(fileOf(0, "a"), IN_HEADER);
+        store.flipHeaders(0, fileOf(0, "a"));
         store.restart(1, store.emptyDisk());
         store.powerCycle();
         assertThat(world.await(store.get(0, "a"))).contains(1000);

@@ -323,8 +323,8 @@ class ReplicationTest {
     void twoUnreadableHeadersDoNotOutvoteTheLastCopy() {
         world.await(store.put(0, "a", 10));
         store.settle();
-        store.disk(0).flipBit(store.objectFiles(0).getFirst(), 20);
-        store.disk(1).flipBit(store.objectFiles(1).getFirst(), 20);
+        store.flipHeaders(0, store.objectFiles(0).getFirst());
+        store.flipHeaders(1, store.objectFiles(1).getFirst());
         for (int node = 0; node < 3; node++) {
             store.restart(node, store.disk(node));
         }
@@ -337,7 +337,7 @@ class ReplicationTest {
     void aLoneProcessWithAnUnreadableFileOrAnEmptyDiskDoesNotServe() {
         SimStore lone = new SimStore(1, 1);
         lone.world.await(lone.put(0, "a", 10));
-        lone.disk(0).flipBit(lone.objectFiles(0).getFirst(), 20);
+        lone.flipHeaders(0, lone.objectFiles(0).getFirst());
         for (SimDisk disk : List.of(lone.disk(0), lone.emptyDisk())) {
             lone.restart(0, disk);
             lone.world.runFor(Duration.ofSeconds(5));

@@ -145,4 +145,11 @@ final class SimStore {
     CompletableFuture<Quorums.Listing> list(int node, String after) {
         return nodes[node].quorums().list(new Span("", after, TUNING.pageEntries()));
     }
+
+    /** Flips a bit in each copy of a file's header. */
+    void flipHeaders(int node, String file) {
+        int size = 16 + Bytes.getInt(disk(node).peek(file), 8);
+        disk(node).flipBit(file, 20);
+        disk(node).flipBit(file, size + 20);
+    }
 }
