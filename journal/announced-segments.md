@@ -33,3 +33,5 @@ Seed 238 wipes one broker, destroys both receipt files of a second, and restarts
 may have held acknowledged writes, and its shard waits, as it does for an open segment ([hang-10](bugs/hang-10.md)). The simulator excused that wait only for open segments, and so failed the seed.
 It now also excuses it where no broker has a block of the announced segment, and the open one holds every write from its start on that a client was told of, and every offset below them, its checkpoint's too.
 A first version compared only how far the open segment reached. An independent reviewer (a model) agreed that the wait is needed, but showed that this could hide a hole, or other writes at the same positions. Fewer than one seed in a hundred may end in such a wait, as before.
+
+That excuse is gone again. The witnesses now prove such a segment empty ([hang-10](bugs/hang-10.md)), so a wait for one fails its seed.

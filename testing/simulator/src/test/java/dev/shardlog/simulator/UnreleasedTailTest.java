@@ -38,7 +38,8 @@ class UnreleasedTailTest {
         names.forEach(name -> cluster.node(name).kill());
         missed.lift();
         Rot.destroy(cluster.node("broker-1").disk(), open.id(), open.offsetOf(1));
-        names.forEach(name -> cluster.start(name, name.equals("broker-2") ? old : cluster.node(name).disk()));
+        names.forEach(name -> cluster.start(
+                name, name.equals("broker-2") ? old : cluster.node(name).disk()));
     }
 
     private void sendToOneBroker() {
@@ -58,7 +59,10 @@ class UnreleasedTailTest {
     @Test
     void aBlockThatWasNeverReleasedHoldsATakeoverOnlyUntilEveryWitnessIsHeard() {
         sendToOneBroker();
-        Wires.Rule unheard = scene.world.wires().drop(message -> message.request() instanceof Witness.Ask && message.to().equals("coordinator-1"));
+        Wires.Rule unheard = scene.world
+                .wires()
+                .drop(message ->
+                        message.request() instanceof Witness.Ask && message.to().equals("coordinator-1"));
         loseTheBlockAndRestart(cluster.names());
         assertWaits();
         unheard.lift();
@@ -91,8 +95,13 @@ class UnreleasedTailTest {
         scene.app.detach(scene.call(0).sendTo(writer));
         scene.world.wires().hold(scene.between(writer, "broker", true));
         scene.runMillis(50);
-        scene.world.wires().drop(message -> message.from().equals(writer) && !(message.answer() && message.to().startsWith("writer")));
-        scene.world.wires().drop(message -> message.to().equals(writer) && message.from().startsWith("metadata"));
+        scene.world
+                .wires()
+                .drop(message -> message.from().equals(writer)
+                        && !(message.answer() && message.to().startsWith("writer")));
+        scene.world
+                .wires()
+                .drop(message -> message.to().equals(writer) && message.from().startsWith("metadata"));
         loseTheBlockAndRestart(cluster.names(Role.BROKER));
         assertWaits();
     }
