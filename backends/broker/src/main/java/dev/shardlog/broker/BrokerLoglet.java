@@ -1,7 +1,5 @@
 package dev.shardlog.broker;
 
-import dev.shardlog.runtime.Failure;
-import java.util.function.LongFunction;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -11,9 +9,11 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /** One segment on its three brokers. */
@@ -43,7 +43,8 @@ record BrokerLoglet(BrokerPeers peers, Outbox outbox, TailRepairs repairs, Segme
                 .exceptionallyCompose(error -> {
                     Evidence all = poll.evidence();
                     return Failure.of(error).label().equals(SHORTFALL) && all.lacksOnlyProof()
-                            ? mayEndAt.apply(all.tail()).thenCompose(may -> may ? completedFuture(all) : failedFuture(error))
+                            ? mayEndAt.apply(all.tail())
+                                    .thenCompose(may -> may ? completedFuture(all) : failedFuture(error))
                             : failedFuture(error);
                 })
                 .thenCompose(evidence -> evidence.isDead()

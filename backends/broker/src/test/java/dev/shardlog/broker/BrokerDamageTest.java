@@ -1,8 +1,8 @@
 package dev.shardlog.broker;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static dev.shardlog.broker.Scene.SEGMENT;
 import static dev.shardlog.broker.Scene.between;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -465,7 +465,9 @@ class BrokerDamageTest {
         scene.brokers.restart("A", disk);
         scene.runMillis(3000);
 
-        assertThat(scene.holding("A", SEGMENT).held().contains(9)).as("the sound blocks are found").isTrue();
+        assertThat(scene.holding("A", SEGMENT).held().contains(9))
+                .as("the sound blocks are found")
+                .isTrue();
     }
 
     @Test
@@ -479,6 +481,8 @@ class BrokerDamageTest {
         scene.brokers.losePowerAndRestart();
         scene.runMillis(3000);
 
-        assertThat(scene.world.await(scene.loglet("S", SEGMENT).findTail(end -> completedFuture(end >= writer.durable())))).isEqualTo(3);
+        assertThat(scene.world.await(
+                        scene.loglet("S", SEGMENT).findTail(end -> completedFuture(end >= writer.durable()))))
+                .isEqualTo(3);
     }
 }

@@ -58,8 +58,15 @@ public final class Takeover {
     private final Releases releases;
 
     /** @param memory is told how many bytes the takeover now needs, and throws a transient {@link Failure} if it must wait */
-    public Takeover(Loop loop, Chain chain, ChainReader reader, LogTuning tuning, LogOwner owner, LongConsumer memory, Releases releases) {
-this.releases = releases;
+    public Takeover(
+            Loop loop,
+            Chain chain,
+            ChainReader reader,
+            LogTuning tuning,
+            LogOwner owner,
+            LongConsumer memory,
+            Releases releases) {
+        this.releases = releases;
         this.memory = memory;
         this.loop = loop;
         this.chain = chain;
@@ -124,8 +131,7 @@ this.releases = releases;
         if (announced == null || announced.id().epoch() == chain.epoch()) {
             return fromOpen.get();
         }
-        return findTail(announced)
-                .thenCompose(length -> length == 0 ? fromOpen.get() : adopt(open, announced, length));
+        return findTail(announced).thenCompose(length -> length == 0 ? fromOpen.get() : adopt(open, announced, length));
     }
 
     private CompletableFuture<Inheritance> restoreLonger(Segment open, long length, @Nullable String keeper) {
@@ -196,7 +202,8 @@ this.releases = releases;
         if (!tail.isDone()) {
             // Not by Loop.when, which would stop the node for an error that is no Failure.
             loop.detach(completedFuture(loglet)
-                    .thenCompose(sealing -> sealing.findTail(length -> releases.endWithin(requireNonNull(chain.open()), segment, length)))
+                    .thenCompose(sealing -> sealing.findTail(
+                            length -> releases.endWithin(requireNonNull(chain.open()), segment, length)))
                     .handle((length, error) ->
                             error == null ? tail.complete(length) : tail.completeExceptionally(error)));
             loop.schedule(loop.timings().sealResend(), () -> ask(segment, loglet, tail));

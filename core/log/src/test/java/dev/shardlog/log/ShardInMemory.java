@@ -47,7 +47,8 @@ abstract class ShardInMemory implements LogOwner, Backend {
     }
 
     Takeover takeover() {
-        return new Takeover(node, chain, reader, tuning, this, bytes -> {}, (open, segment, length) -> completedFuture(false));
+        return new Takeover(
+                node, chain, reader, tuning, this, bytes -> {}, (open, segment, length) -> completedFuture(false));
     }
 
     ShardLog resume(Inheritance found) {

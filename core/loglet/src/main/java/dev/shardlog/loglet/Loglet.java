@@ -1,10 +1,10 @@
 package dev.shardlog.loglet;
 
-import java.util.function.LongFunction;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /**
  * One segment on one backend, seen from any node.

@@ -26,6 +26,9 @@ final class DiskSpace {
     private static final String FULL = "full";
     private static final int MAX_SPARE_BYTES = 2 << 20;
     private static final int HEADROOM_DIVISOR = 10;
+    /** About what the two headers of a file take. */
+    private static final int HEADERS_BYTES = 350;
+
     private static final Duration MEASURE_EVERY = Duration.ofSeconds(1);
 
     /** Writes to the disk, and leaves nothing behind if that is full. */
@@ -38,10 +41,11 @@ final class DiskSpace {
     private final long reserveBytes;
     private final Worker worker;
     private long freeBytes;
+    private long files;
     private long logBytes;
     private long otherBytes;
 
-    /** The sum of the last two, for the workers. */
+    /** The sum of the last two and of their headers, for the workers. */
     private volatile long storedBytes;
 
     private volatile boolean hasSpare;
@@ -76,7 +80,8 @@ final class DiskSpace {
         } else {
             otherBytes += bytes;
         }
-        storedBytes = logBytes + otherBytes;
+        files += entry.live() ? sign : 0;
+        storedBytes = logBytes + otherBytes + files * HEADERS_BYTES;
     }
 
     /** The bytes of objects whose key is {@code CLUSTER/log/...}. */

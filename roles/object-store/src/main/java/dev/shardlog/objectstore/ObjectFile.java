@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,16 @@ import org.jspecify.annotations.Nullable;
  *                   '--------- covered by the CRC32C ---------'
  * </pre>
  *
- * The header has a checksum for each 32 KiB of the object, so a ranged read checks only what it touches. The second copy's
- * CRC32C is mixed with the file's name, which has a random part, so no object's bytes can pass for it. Version 1 lacks that copy.
+ * The header has a checksum for each 32 KiB of the object, so a ranged read checks only what it touches. The second copy
+ * counts only with the hash of the file's name, which has a random part, so no object's bytes can pass for it. Version 1 lacks that copy.
  */
 record ObjectFile(String name, Header header, int bodyAt) {
     /** Only the file {@code store} of release 0.2.0 and before has a horizon. */
-    record Header(List<KeyVersion> entries, int[] chunkChecksums, long horizon) {}
+    record Header(
+            List<KeyVersion> entries,
+            int[] chunkChecksums,
+            long horizon,
+            @Nullable Integer nameHash) {}
 
     static final String DRAFT = ".draft";
     static final String SUFFIX = ".object";
@@ -66,7 +71,7 @@ record ObjectFile(String name, Header header, int bodyAt) {
     static ObjectFile write(Disk disk, String name, List<KeyVersion> entries, byte[] body) throws IOException {
         int[] checksums = new int[Math.ceilDiv(body.length, CHUNK_BYTES)];
         Arrays.setAll(checksums, chunk -> checksum(body, chunk));
-        Header header = new Header(entries, checksums, 0);
+        Header header = new Header(entries, checksums, 0, name.hashCode());
         byte[] encoded = Wire.encode(header);
         byte[] head = ByteBuffer.allocate(PREFIX_BYTES + encoded.length)
                 .putInt(MAGIC)
@@ -77,7 +82,6 @@ record ObjectFile(String name, Header header, int bodyAt) {
                 .array();
         Bytes.putInt(head, 4, Bytes.crc32c(head, 8, head.length - 8));
         byte[] both = ByteBuffer.allocate(2 * head.length).put(head).put(head).array();
-        Bytes.putInt(both, head.length + 4, Bytes.getInt(head, 4) ^ name.hashCode());
         try (Disk.File file = disk.open(name + DRAFT)) {
             file.write(0, ByteBuffer.wrap(both));
             file.write(both.length, ByteBuffer.wrap(body));
@@ -102,7 +106,7 @@ record ObjectFile(String name, Header header, int bodyAt) {
             }
             byte[] head = new byte[PREFIX_BYTES + length];
             file.read(0, ByteBuffer.wrap(head));
-            return parse(name, head, 0);
+            return parse(name, head);
         } catch (Failure unreadable) {
             return null;
         }
@@ -117,14 +121,15 @@ record ObjectFile(String name, Header header, int bodyAt) {
         }
         for (int at = PREFIX_BYTES; 2 * at <= bytes.length; at++) {
             if (Bytes.getInt(bytes, at) == MAGIC && Bytes.getInt(bytes, at + 8) == at - PREFIX_BYTES) {
-                return parse(name, Arrays.copyOfRange(bytes, at, 2 * at), name.hashCode());
+                ObjectFile found = parse(name, Arrays.copyOfRange(bytes, at, 2 * at));
+                return found != null && Objects.equals(found.header().nameHash(), name.hashCode()) ? found : null;
             }
         }
         return null;
     }
 
-    private static @Nullable ObjectFile parse(String name, byte[] head, int mask) throws IOException {
-        if ((Bytes.getInt(head, 4) ^ mask) != Bytes.crc32c(head, 8, head.length - 8)) {
+    private static @Nullable ObjectFile parse(String name, byte[] head) throws IOException {
+        if (Bytes.getInt(head, 4) != Bytes.crc32c(head, 8, head.length - 8)) {
             return null;
         }
         int version = Bytes.getInt(head, 12);
@@ -198,7 +203,15 @@ record ObjectFile(String name, Header header, int bodyAt) {
     }
 
     boolean isSound(Disk disk) throws IOException {
-        return open(disk, name) != null && read(disk, 0, bodyBytes()) != null;
+        return open(disk, name) != null && hasEqualHeaders(disk) && read(disk, 0, bodyBytes()) != null;
+    }
+
+    private boolean hasEqualHeaders(Disk disk) throws IOException {
+        byte[] both = new byte[bodyAt];
+        try (Disk.File file = disk.open(name)) {
+            file.salvage(0, ByteBuffer.wrap(both));
+        }
+        return Bytes.getInt(both, 12) == FIRST_VERSION || Arrays.equals(both, 0, bodyAt / 2, both, bodyAt / 2, bodyAt);
     }
 
     /** Whether a file holds no damaged copy: it has vanished, or is a whole copy of something. */

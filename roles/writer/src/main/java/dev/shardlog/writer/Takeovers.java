@@ -65,7 +65,7 @@ final class Takeovers {
             SegmentPolicy policy,
             TailProbe sightings,
             WitnessPoll witnesses,
-Takeover.Releases releases,
+            Takeover.Releases releases,
             TableBudget tables,
             LogOwner events) {
         this.tables = tables;
@@ -76,7 +76,7 @@ Takeover.Releases releases,
         this.policy = policy;
         this.sightings = sightings;
         this.witnesses = witnesses;
-this.releases = releases;
+        this.releases = releases;
         this.brokerTails = new BrokerTails(loop, metadata);
         this.events = events;
     }
@@ -127,8 +127,8 @@ this.releases = releases;
                 Done.now()
                         .thenCompose(begun -> {
                             claim(owned, owned.wantedBytes);
-                            Takeover takeover =
-                                    new Takeover(loop, chain, chains, tuning, events, bytes -> claim(owned, bytes), releases);
+                            Takeover takeover = new Takeover(
+                                    loop, chain, chains, tuning, events, bytes -> claim(owned, bytes), releases);
                             return chain.isRebuilding()
                                     ? takeover.rebuild(scopeOf(state, owned.number))
                                     : takeover.run(wasInDoubt && LogArchive.isKept(state) ? LogArchive.BACKEND : null);

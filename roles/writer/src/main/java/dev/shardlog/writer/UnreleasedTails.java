@@ -1,11 +1,11 @@
 package dev.shardlog.writer;
 
-import dev.shardlog.cluster.backends.Witness;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.backends.DurableEnds.End;
+import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.log.Segment;
 import dev.shardlog.log.Takeover;
 import dev.shardlog.runtime.Failure;
@@ -31,7 +31,8 @@ final class UnreleasedTails implements Takeover.Releases {
     private final OwnedShards shards;
     private final WitnessPoll witnesses;
 
-    UnreleasedTails(Loop loop, Network network, Metadata metadata, String self, OwnedShards shards, WitnessPoll witnesses) {
+    UnreleasedTails(
+            Loop loop, Network network, Metadata metadata, String self, OwnedShards shards, WitnessPoll witnesses) {
         this.loop = loop;
         this.network = network;
         this.metadata = metadata;
@@ -67,7 +68,10 @@ final class UnreleasedTails implements Takeover.Releases {
         int own = heldEpoch(shard);
         return Futures.all(Witness.allIn(metadata.state()).stream()
                         .filter(node -> node.role() == Role.WRITER)
-                        .map(writer -> network.call(writer.address(), new HeldEpoch(writer.name(), shard), loop.timings().metadataCall()))
+                        .map(writer -> network.call(
+                                writer.address(),
+                                new HeldEpoch(writer.name(), shard),
+                                loop.timings().metadataCall()))
                         .toList())
                 .thenApply(epochs -> epochs.stream().allMatch(epoch -> epoch == 0 || epoch == own));
     }

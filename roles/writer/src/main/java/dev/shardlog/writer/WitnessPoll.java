@@ -1,6 +1,5 @@
 package dev.shardlog.writer;
 
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
@@ -10,6 +9,7 @@ import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.time.Duration;
@@ -69,13 +69,17 @@ final class WitnessPoll {
     CompletableFuture<End> hearAll(int shard) {
         return Futures.all(Witness.allIn(metadata.state()).stream()
                         .map(node -> ask(node, List.of(shard))
-                                .thenApply(ends -> furthest.merge(shard, new Word(ends.of(shard), node.name()), FURTHER)))
+                                .thenApply(
+                                        ends -> furthest.merge(shard, new Word(ends.of(shard), node.name()), FURTHER)))
                         .toList())
                 .thenApply(words -> words.stream().reduce(FURTHER).orElseThrow().end());
     }
 
     private CompletableFuture<DurableEnds> ask(Member node, List<Integer> shards) {
-        return network.call(node.address(), new Witness.Ask(node.name(), shards), loop.timings().metadataCall())
+        return network.call(
+                        node.address(),
+                        new Witness.Ask(node.name(), shards),
+                        loop.timings().metadataCall())
                 .thenApply(noted -> new DurableEnds().raise(noted.ends()));
     }
 
@@ -111,12 +115,10 @@ final class WitnessPoll {
             gathering.remove(isStrict);
             for (Member node : Witness.allIn(metadata.state())) {
                 awaited++;
-                loop.after(
-                        ask(node, shards).thenAccept(ends -> take(node.name(), ends)),
-                        () -> {
-                            awaited--;
-                            judge();
-                        });
+                loop.after(ask(node, shards).thenAccept(ends -> take(node.name(), ends)), () -> {
+                    awaited--;
+                    judge();
+                });
             }
             judgeLater();
         }

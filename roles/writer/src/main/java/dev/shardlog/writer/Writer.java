@@ -110,7 +110,7 @@ public final class Writer {
         this.sightings = new TailProbe(loop, network, shards);
         this.witnesses = new WitnessRounds(loop, network, metadata, presence.name(), own);
         this.tables = new TableBudget(shards, tuning.tableBytes());
-WitnessPoll poll = new WitnessPoll(loop, network, metadata);
+        WitnessPoll poll = new WitnessPoll(loop, network, metadata);
         this.takeovers = new Takeovers(
                 loop,
                 metadata,
@@ -119,7 +119,7 @@ WitnessPoll poll = new WitnessPoll(loop, network, metadata);
                 steering,
                 sightings,
                 poll,
-new UnreleasedTails(loop, network, metadata, presence.name(), shards, poll),
+                new UnreleasedTails(loop, network, metadata, presence.name(), shards, poll),
                 tables,
                 new Events());
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
