@@ -370,6 +370,7 @@ final class Delivery {
             this.parts = parts;
             this.unlogged = parts.size();
             flow.pending.add(names);
+            flow.noteCall(acks.length, done);
             this.timer = loop.schedule(
                     Duration.ofNanos(Math.max(0, request.deadlineNs() - loop.nowNs())), () -> flow.fail(lateness()));
             for (Part part : parts) {
@@ -413,12 +414,16 @@ final class Delivery {
             }
         }
 
-        /** A paced entry rests for the last quarter of its time or more, so that it ends in a clear refusal and not in doubt. */
         @Override
-        public boolean maySend(boolean paced) {
+        public boolean maySend() {
+            return request.maySend().getAsBoolean();
+        }
+
+        /** Such an entry rests for the last quarter of its time or more, so that it ends in a clear refusal and not in doubt. */
+        @Override
+        public long roomAwaitedNs() {
             long restNs = Math.max((request.deadlineNs() - startNs) / 4, Append.LONGEST_TURN_WAIT.toNanos() * 9 / 8);
-            boolean late = request.deadlineNs() - loop.nowNs() < restNs;
-            return !(paced && late) && request.maySend().getAsBoolean();
+            return request.deadlineNs() - loop.nowNs() - restNs;
         }
 
         @Override

@@ -62,6 +62,7 @@ final class Dispatcher implements Flow.Listener {
         submission.number = ++calls;
         Set<String> used = submission.names();
         flow.pending.add(used);
+        flow.noteCall(submission.size(), submission.result);
         var _ = submission.result.whenComplete((acks, error) -> flow.pending.remove(used));
         Failure failure = flow.failure();
         if (failure != null) {

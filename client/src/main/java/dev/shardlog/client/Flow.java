@@ -1,11 +1,13 @@
 package dev.shardlog.client;
 
 import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.Append;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +24,14 @@ final class Flow {
         /** A writer has later aliases than {@link Flow#aliases}. By now the router has them too, if it could get them. */
         void stale();
 
-        /** While this is false, the queues hold what they have. {@code paced} tells whether that was last refused for pacing. */
-        default boolean maySend(boolean paced) {
+        /** While this is false, the queues hold what they have. */
+        default boolean maySend() {
             return true;
+        }
+
+        /** For how much longer an entry that a shard had no room for may wait for a turn. */
+        default long roomAwaitedNs() {
+            return Long.MAX_VALUE;
         }
 
         /** Called after the queues have failed their writes. */
@@ -44,6 +51,8 @@ final class Flow {
     private final Map<Integer, ShardQueue> queues = new HashMap<>();
     private final AtomicLong attempts = new AtomicLong();
     private final AtomicLong audits = new AtomicLong();
+    private final AtomicLong turnRequests = new AtomicLong();
+    private int largeCalls;
     private volatile long slowestAnswerNs;
     private volatile @Nullable Failure failure;
 
@@ -61,6 +70,18 @@ final class Flow {
             queues.put(shard, queue);
         }
         return queue;
+    }
+
+    /** Counts a call until its result is complete. */
+    void noteCall(int writes, CompletableFuture<?> result) {
+        if (writes > Append.MOST_SMALL_WRITES) {
+            largeCalls++;
+            var _ = result.whenComplete((value, error) -> largeCalls--);
+        }
+    }
+
+    boolean isFeed() {
+        return largeCalls > 0;
     }
 
     /** Whether a shard has logged writes of this call, or of a later one. */
@@ -89,6 +110,14 @@ final class Flow {
 
     void countAttempts(int writes) {
         attempts.setRelease(attempts.getPlain() + writes);
+    }
+
+    void countTurnRequest() {
+        turnRequests.setRelease(turnRequests.getPlain() + 1);
+    }
+
+    long turnRequests() {
+        return turnRequests.get();
     }
 
     void noteAnswer(long waitNs) {

@@ -25,6 +25,9 @@ final class PendingEntry {
     /** The last version of the aliases by which it was refused as stale. */
     long staleAt = -1;
 
+    /** How often its queue has taken it back to send it again. Refusals from earlier rounds are old news. */
+    int round;
+
     /** Why its last attempt failed. */
     @Nullable
     Failure setback;

@@ -113,6 +113,11 @@ public final class Producer implements AutoCloseable {
         return flow.attempts();
     }
 
+    /** How many times it has asked an overloaded shard for a turn, which sends no writes. */
+    public long turnRequests() {
+        return flow.turnRequests();
+    }
+
     /** The longest that one attempt has waited for its acknowledgement, its refusal or its timeout. */
     public Duration slowestAnswer() {
         return Duration.ofNanos(flow.slowestAnswerNs());

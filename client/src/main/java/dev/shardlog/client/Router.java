@@ -5,10 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toMap;
 
+import dev.shardlog.client.AppendCall.Target;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
-import dev.shardlog.protocol.Append;
-import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.ProducerEpoch;
@@ -24,10 +23,8 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Offload;
 import dev.shardlog.runtime.Trigger;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -46,156 +43,16 @@ public final class Router {
     /** Under load, entries gather for this long. A lone one leaves at once. */
     private static final Duration LINGER = Duration.ofMillis(1);
 
-    /** How many of its timeouts a call stays open for. */
-    private static final int LONGEST_TIMEOUTS = 4;
-
-    /** What a writer had no room for stays in its window this long, which paces even producers with no backoff. */
-    private static final Duration REFUSAL_COUNTS_FOR = Duration.ofMillis(200);
-
     private static final int MESSAGE_BYTES = 1 << 20;
 
-    /** Timeouts allow for a link of 1 Mbit/s, since a resend of what is still being sent only fills it further. */
-    private static final long SENDING_NS_PER_BYTE = 8000;
-
-    /** One message. Its entries share a writer, a timeout, a version of the aliases and their pending names. */
-    private final class Call {
-        final Address writer;
-        final SendWindow window;
-        final Duration timeout;
-        final UsedNames pending;
-        final List<ShardQueue.Attempt> attempts = new ArrayList<>();
-        final BitSet answered = new BitSet();
-        long sentNs;
-        int bytes;
-        Loop.Timer timer = () -> {};
-
-        Call(Address writer, SendWindow window, Duration timeout, UsedNames pending) {
-            this.pending = pending;
-            this.writer = writer;
-            this.window = window;
-            this.timeout = timeout;
-        }
-
-        void add(ShardQueue.Attempt attempt) {
-            attempts.add(attempt);
-            attempt.shipment().sent();
-            bytes += attempt.shipment().bytes();
-            window.take(attempt);
-        }
-
-        void send() {
-            ByteBuffer entries = ByteBuffer.allocate(bytes);
-            attempts.forEach(attempt -> attempt.shipment().entry().copyTo(entries));
-            sentNs = loop.nowNs();
-            calls.add(this);
-            timer = loop.schedule(timeout, this::timeOut);
-            loop.when(
-                    detours.call(
-                            writer,
-                            new Append(entries.array(), attempts.getFirst().aliases(), pending),
-                            timeout.multipliedBy(LONGEST_TIMEOUTS)
-                                    .plusNanos(SENDING_NS_PER_BYTE * window.unansweredBytes()),
-                            this::hear),
-                    answers -> {
-                        hear(answers);
-                        finish(Failure.unknown("part of an answer was lost"));
-                    },
-                    this::finish);
-        }
-
-        /** While the writer works through what was sent before, this is only queued, and a resend would lengthen the queue. */
-        void timeOut() {
-            Call oldest = calls.stream()
-                    .filter(call -> call.writer.equals(writer))
-                    .findFirst()
-                    .orElse(this);
-            long leftNs =
-                    timeout.toNanos() + SENDING_NS_PER_BYTE * oldest.bytes - (loop.nowNs() - window.movedUpNs(sentNs));
-            if (leftNs > 0) {
-                timer = loop.schedule(Duration.ofNanos(Math.min(leftNs, timeout.toNanos())), this::timeOut);
-                unanswered().forEach(attempt -> attempt.queue().checkPatience(this::lateness));
-                window.waiting().forEach(queue -> queue.checkPatience(this::lateness));
-            } else {
-                finish(lateness());
-            }
-        }
-
-        Failure lateness() {
-            return Failure.unknown(writer + " did not answer in time");
-        }
-
-        /** An answer that comes after the timeout still saves a resend. */
-        void hear(Append.Answers answers) {
-            boolean open = calls.contains(this);
-            boolean logged = false;
-            long waitNs = open ? loop.nowNs() - sentNs : 0;
-            List<ShardQueue.Attempt> refused = new ArrayList<>();
-            for (int i = 0; i < answers.count(); i++) {
-                if (!answered.get(answers.entry(i))) {
-                    answered.set(answers.entry(i));
-                    ShardQueue.Attempt attempt = attempts.get(answers.entry(i));
-                    Verdict verdict = answers.verdict(i);
-                    attempt.queue().flow.noteAnswer(waitNs);
-                    logged |= verdict == Verdict.LOGGED;
-                    if (open
-                            && (verdict == Verdict.OVERLOADED
-                                    || verdict == Verdict.OUT_OF_ORDER
-                                    || verdict == Verdict.HELD)) {
-                        refused.add(attempt);
-                    } else if (open) {
-                        release(attempt);
-                    }
-                    attempt.queue().answered(attempt, verdict, answers.position(i), answers.timestamp(i));
-                    if (verdict == Verdict.STALE) {
-                        loop.after(catchUp(writer, attempt.aliases()), attempt.queue().flow.listener::stale);
-                    }
-                }
-            }
-            if (logged) {
-                window.logged(sentNs, loop.nowNs());
-            }
-            if (!refused.isEmpty()) {
-                loop.schedule(REFUSAL_COUNTS_FOR, () -> refused.forEach(this::release));
-            }
-        }
-
-        void finish(Failure failure) {
-            timer.cancel();
-            if (!calls.remove(this)) {
-                return;
-            }
-            for (ShardQueue.Attempt attempt : unanswered()) {
-                release(attempt);
-                attempt.queue().flow.noteAnswer(loop.nowNs() - sentNs);
-                attempt.queue().failed(attempt, failure);
-            }
-        }
-
-        void release(ShardQueue.Attempt attempt) {
-            window.release(attempt);
-            if (window.isWaitedFor()) {
-                flush.request();
-            }
-        }
-
-        List<ShardQueue.Attempt> unanswered() {
-            List<ShardQueue.Attempt> open = new ArrayList<>();
-            for (int i = answered.nextClearBit(0); i < attempts.size(); i = answered.nextClearBit(i + 1)) {
-                open.add(attempts.get(i));
-            }
-            return open;
-        }
-    }
-
-    private record Target(int writer, Duration timeout, long aliases, UsedNames pending) {}
-
     final SequenceCheck sequences;
+    final ResendLines resendLines;
+    final Detours detours;
+    final Trigger flush;
+    final Set<AppendCall> calls = new LinkedHashSet<>();
     private final Loop loop;
-    private final Detours detours;
-    private final Trigger flush;
     private final ArrayDeque<ShardQueue> scheduled = new ArrayDeque<>();
     private final Set<ShardQueue> paused = new LinkedHashSet<>();
-    private final Set<Call> calls = new LinkedHashSet<>();
     private final Map<Address, SendWindow> windows = new LinkedHashMap<>();
     private volatile Routes routes;
     private volatile Aliases aliases = Aliases.NONE;
@@ -211,6 +68,7 @@ public final class Router {
         this.routes = routes;
         this.detours = new Detours(loop, network, this::routes, this::resendTo);
         this.sequences = new SequenceCheck(loop, this::routes, id -> lastEntries(id, 0, 0, UsedNames.NONE));
+        this.resendLines = new ResendLines(loop);
         this.flush = new Trigger(loop, LINGER, this::flush);
         this.lastPauseNs = loop.nowNs() - loop.timings().slowAnswer().toNanos();
         noteTime(routes);
@@ -387,7 +245,7 @@ public final class Router {
     }
 
     /** All the entries that are refused together share one fetch. */
-    private CompletableFuture<Done> catchUp(Address writer, long refused) {
+    CompletableFuture<Done> catchUp(Address writer, long refused) {
         if (aliases.version() > refused) {
             return Done.now();
         }
@@ -446,7 +304,7 @@ public final class Router {
     }
 
     private void flush() {
-        Map<Target, Call> filling = new LinkedHashMap<>();
+        Map<Target, AppendCall> filling = new LinkedHashMap<>();
         for (SendWindow window : List.copyOf(windows.values())) {
             for (ShardQueue queue = window.letIn(); queue != null; queue = window.letIn()) {
                 drain(queue, filling);
@@ -457,10 +315,10 @@ public final class Router {
             queue.scheduled = false;
             drain(queue, filling);
         }
-        filling.values().forEach(Call::send);
+        filling.values().forEach(AppendCall::send);
     }
 
-    private void drain(ShardQueue queue, Map<Target, Call> filling) {
+    private void drain(ShardQueue queue, Map<Target, AppendCall> filling) {
         Routes current = routes;
         int owner = current.owners()[queue.shard];
         if (owner < 0) {
@@ -473,14 +331,17 @@ public final class Router {
         Address writer = current.writers().get(owner);
         SendWindow window = windows.computeIfAbsent(writer, unseen -> new SendWindow(current.shards()));
         Target target = new Target(
-                owner, queue.flow.options.timeout(), queue.flow.aliases.version(), queue.flow.pending.names());
+                writer,
+                queue.flow.options.timeout(),
+                queue.flow.aliases.version(),
+                queue.flow.pending.names(),
+                queue.flow.isFeed());
         while (window.admits(queue)) {
             ShardQueue.Attempt attempt = queue.next();
             if (attempt == null) {
                 return;
             }
-            Call call = filling.computeIfAbsent(
-                    target, unused -> new Call(writer, window, unused.timeout(), unused.pending()));
+            AppendCall call = filling.computeIfAbsent(target, _ -> new AppendCall(loop, this, target, window));
             call.add(attempt);
             if (call.bytes >= MESSAGE_BYTES) {
                 filling.remove(target);

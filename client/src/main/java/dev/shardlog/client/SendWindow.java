@@ -19,6 +19,9 @@ final class SendWindow {
     /** Shared evenly on top of that, so that shards which are stuck do not stop the others. */
     private static final int RESERVE_BYTES = 8 << 20;
 
+    /** Small changes may always have this much under way, so that they do not wait behind feeds. */
+    private static final int SMALL_CHANGE_BYTES = 2 << 20;
+
     private record Turn(ShardQueue queue, long sinceNs) {}
 
     /** One shard's part of the window, and its queues that wait for more. */
@@ -31,6 +34,7 @@ final class SendWindow {
     private final List<Share> waitedFor = new ArrayList<>();
     private final Set<ShardQueue> waiting = new HashSet<>();
     private long unansweredBytes;
+    private long smallBytes;
     /** When something was last logged, and when its call was sent. */
     private long loggedNs = Long.MIN_VALUE;
 
@@ -41,7 +45,7 @@ final class SendWindow {
     }
 
     boolean admits(ShardQueue queue) {
-        return admits(shareOf(queue));
+        return admits(shareOf(queue)) || (smallBytes < SMALL_CHANGE_BYTES && queue.isSmall());
     }
 
     private boolean admits(Share share) {
@@ -53,14 +57,16 @@ final class SendWindow {
     }
 
     void take(ShardQueue.Attempt attempt) {
-        count(attempt, attempt.shipment().bytes());
+        count(attempt, 1);
     }
 
     void release(ShardQueue.Attempt attempt) {
-        count(attempt, -attempt.shipment().bytes());
+        count(attempt, -1);
     }
 
-    private void count(ShardQueue.Attempt attempt, long bytes) {
+    private void count(ShardQueue.Attempt attempt, long sign) {
+        long bytes = attempt.turn() == null ? sign * attempt.shipment().bytes() : 0;
+        smallBytes += attempt.small() ? bytes : 0;
         unansweredBytes += bytes;
         shareOf(attempt.queue()).unansweredBytes += bytes;
     }

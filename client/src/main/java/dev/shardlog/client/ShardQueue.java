@@ -1,10 +1,12 @@
 package dev.shardlog.client;
 
 import dev.shardlog.client.Submission.Part;
+import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerEpoch;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.TurnRequest;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -19,28 +21,33 @@ import org.jspecify.annotations.Nullable;
 /**
  * One producer's entries for one shard, in order. They are sent without waiting for answers. After a refusal or a
  * timeout the queue goes back to its oldest unanswered entry, and sends only that one until it is logged, so a shard in
- * trouble meets one resend for each producer rather than a storm.
+ * trouble meets one resend for each producer rather than a storm. If that fails too, it joins one of the {@link ResendLines}. A shard
+ * that has no room gets no resend until it has given the queue a turn; see {@link Ration}.
  */
 final class ShardQueue {
     /** A queue idle for this long takes a new id, because its shard may one day forget the old one. */
     private static final Duration RENEW_AFTER = Duration.ofHours(1);
 
-    /** The label of a refusal for pacing, which is OpenSearch's name for one that should be sent again. */
-    private static final String PACED = "rejected_execution_exception";
+    /** A turn that arrives this long after its sender has stopped asking is still used. */
+    private static final Duration TURN_TRAVELS = Duration.ofMillis(100);
 
-    /** A paced shard has work for a fraction of a second, so after a longer pause its indexers would be idle. */
-    private static final Duration LONGEST_PACED_PAUSE = Duration.ofMillis(100);
-
-    /** Its writer makes room no more often than this, so a producer with no backoff would only flood it with resends. */
-    private static final Duration LEAST_PACED_PAUSE = Duration.ofMillis(50);
+    private static final int MOST_SMALL_BYTES = 16 << 10;
 
     /**
-     * One sending of an entry.
+     * One sending of an entry, or of a request for its turn.
      *
-     * @param round how often the queue had gone back by then; refusals from earlier rounds are old news
+     * @param round the entry's, by then
      * @param aliases the version that it is sent with
+     * @param small whether its queue {@link #isSmall}
      */
-    record Attempt(ShardQueue queue, PendingEntry shipment, long sequence, int round, long aliases) {}
+    record Attempt(
+            ShardQueue queue,
+            PendingEntry shipment,
+            long sequence,
+            int round,
+            long aliases,
+            boolean small,
+            @Nullable TurnRequest turn) {}
 
     final int shard;
     final Flow flow;
@@ -56,20 +63,24 @@ final class ShardQueue {
     private final ArrayDeque<PendingEntry> sent = new ArrayDeque<>(2);
     private final ArrayDeque<PendingEntry> unsent = new ArrayDeque<>(2);
     private final ArrayDeque<PendingEntry> audits = new ArrayDeque<>(0);
+    private final QueuePause pause;
+    private final Ration ration = new Ration();
     private ProducerId producer;
     private boolean pipelined = true;
     private long lastSequence;
     private long lastUsedNs;
-    private int round;
-    private int failures;
+
+    /** Whether the last failure was a refusal for want of room, and whether that was for pacing. */
+    private boolean lacksRoom;
+
     private boolean paced;
-    private Loop.@Nullable Timer pause;
 
     ShardQueue(Loop loop, Router router, Flow flow, int shard) {
         this.loop = loop;
         this.router = router;
         this.flow = flow;
         this.shard = shard;
+        this.pause = new QueuePause(loop, router, this);
         this.producer = router.issueProducer();
     }
 
@@ -97,22 +108,55 @@ final class ShardQueue {
         router.schedule(this);
     }
 
-    /** The next entry that may be sent now, with its header filled in. */
+    /** The next entry that may be sent now, with its header filled in, or a request for its turn. */
     @Nullable
     Attempt next() {
-        if (pause == null && hasMore() && !flow.listener.maySend(paced)) {
-            pause = loop.schedule(flow.options.backoff(), this::resume);
+        if (!pause.isOn()
+                && hasMore()
+                && (!flow.listener.maySend()
+                        || (lacksRoom && flow.listener.roomAwaitedNs() < -TURN_TRAVELS.toNanos()))) {
+            pause.rest();
         }
-        PendingEntry next = pause != null ? null : audits.isEmpty() ? takeUnsent() : audits.removeFirst();
-        if (next == null) {
+        if (pause.isOn() || (audits.isEmpty() && !isNextDue())) {
             return null;
+        }
+        boolean small = isSmall();
+        PendingEntry next = audits.pollFirst();
+        if (next == null) {
+            if (!ration.allows(unsent.getFirst())) {
+                return askForTurn();
+            }
+            next = unsent.removeFirst();
+            sent.addLast(next);
         }
         long oldest = sent.isEmpty() ? next.sequence : Math.min(next.sequence, sent.getFirst().sequence);
         next.entry().number(producer, next.sequence, pipelined ? (int) (next.sequence - oldest + 1) : 0);
         if (!next.isAcknowledged()) {
             flow.countAttempts(next.entry().count());
         }
-        return new Attempt(this, next, next.sequence, round, flow.aliases.version());
+        return new Attempt(this, next, next.sequence, next.round, flow.aliases.version(), small, null);
+    }
+
+    private @Nullable Attempt askForTurn() {
+        long waitNs = Math.min(
+                Math.min(
+                        TurnRequest.LONGEST_WAIT.toNanos(),
+                        flow.options.timeout().toNanos() / 2),
+                flow.listener.roomAwaitedNs());
+        if (ration.isAsking() || waitNs < 0) {
+            return null;
+        }
+        flow.countTurnRequest();
+        PendingEntry first = unsent.getFirst();
+        TurnRequest request = ration.ask(shard, producer, unsent, Duration.ofNanos(waitNs));
+        return new Attempt(this, first, first.sequence, first.round, flow.aliases.version(), false, request);
+    }
+
+    /** Whether all that it has to send is a small change. */
+    boolean isSmall() {
+        return !flow.isFeed()
+                && sent.size() + unsent.size() <= Append.MOST_SMALL_WRITES
+                && (unsent.isEmpty() || unsent.getFirst().bytes() <= MOST_SMALL_BYTES);
     }
 
     /** Whether it holds anything that is not under way. */
@@ -125,19 +169,37 @@ final class ShardQueue {
         return (audits.isEmpty() ? unsent : audits).getFirst().queuedNs;
     }
 
-    private @Nullable PendingEntry takeUnsent() {
+    /** Whether there is an unsent entry, and the pipeline has a place for it. */
+    private boolean isNextDue() {
         while (!unsent.isEmpty() && unsent.getFirst().settled) {
             unsent.removeFirst();
         }
-        int depth = failures > 0 ? 1 : Limits.PIPELINE_DEPTH;
-        if (unsent.isEmpty() || (!sent.isEmpty() && unsent.getFirst().sequence - sent.getFirst().sequence >= depth)) {
-            return null;
+        int depth = pause.isFailing() && !paced ? 1 : Limits.PIPELINE_DEPTH;
+        return !unsent.isEmpty() && (sent.isEmpty() || unsent.getFirst().sequence - sent.getFirst().sequence < depth);
+    }
+
+    private void turnAnswered(Attempt attempt, Verdict verdict, boolean atOnce) {
+        if (!isCurrent(attempt)) {
+            return;
         }
-        sent.addLast(unsent.removeFirst());
-        return sent.getLast();
+        Verdict lack = paced ? Verdict.PACED : Verdict.OVERLOADED;
+        switch (verdict) {
+            case TURN -> ration.granted(atOnce);
+            case PACED -> {
+                ration.withdraw();
+                checkPatience(() -> Setbacks.of(shard, lack));
+            }
+            case OVERLOADED -> refused(attempt, lack);
+            default -> refused(attempt, verdict);
+        }
+        router.schedule(this);
     }
 
     void answered(Attempt attempt, Verdict verdict, long position, long timestamp) {
+        if (attempt.turn() != null) {
+            turnAnswered(attempt, verdict, position == 1);
+            return;
+        }
         if (attempt.shipment().settled || flow.failure() != null) {
             return;
         }
@@ -166,30 +228,20 @@ final class ShardQueue {
                                 ? Failure.retryable("shard " + shard + " takes the producer's id to be dated ahead")
                                 : Failure.invalid(
                                         "the producer's id is dated ahead; get one from POST /_log/producers"));
-            case TOO_MANY_KEYS ->
-                failed(
-                        attempt,
-                        new Failure(
-                                Failure.Kind.OVERLOADED,
-                                "shard " + shard + " is at its limit of idempotency keys: " + Limits.SHARD_KEYS + " in "
-                                        + Limits.KEY_LIFETIME.toMinutes()
-                                        + " minutes, or a quarter of its writer's heap"));
-            case OVERLOADED ->
-                failed(attempt, new Failure(Failure.Kind.OVERLOADED, "shard " + shard + " is overloaded"));
-            case PACED ->
-                failed(
-                        attempt,
-                        new Failure(
-                                        Failure.Kind.OVERLOADED,
-                                        "shard " + shard + " takes writes only as fast as its indexers can follow")
-                                .as(PACED));
-            case HELD ->
-                failed(
-                        attempt,
-                        Failure.retryable("shard " + shard
-                                + " waits for the metadata to store a new index, a deletion or a change of aliases"));
-            case MOVED -> failed(attempt, Failure.retryable("shard " + shard + " is changing writer"));
-            case DELAYED, OUT_OF_ORDER -> failed(attempt, Failure.retryable("shard " + shard + " is delayed"));
+            case PACED, OVERLOADED -> {
+                if (verdict == Verdict.PACED || position == 1) {
+                    refusedRoom(attempt, verdict);
+                } else {
+                    refused(attempt, verdict);
+                }
+            }
+            case TOO_MANY_KEYS, HELD, MOVED, DELAYED, OUT_OF_ORDER, TURN -> refused(attempt, verdict);
+        }
+    }
+
+    private void refused(Attempt attempt, Verdict verdict) {
+        if (isCurrent(attempt)) {
+            failed(attempt, Setbacks.of(shard, verdict));
         }
     }
 
@@ -241,7 +293,7 @@ final class ShardQueue {
         while (!sent.isEmpty() && sent.getFirst().settled) {
             sent.removeFirst();
         }
-        failures = 0;
+        pause.succeeded();
         if (hasMore()) {
             router.schedule(this);
         }
@@ -254,31 +306,77 @@ final class ShardQueue {
         flow.listener.logged(shipment.lastCall());
     }
 
+    private boolean isCurrent(Attempt attempt) {
+        TurnRequest turn = attempt.turn();
+        return flow.failure() == null
+                && (turn != null
+                        ? ration.awaits(turn)
+                        : attempt.round() == attempt.shipment().round && !attempt.shipment().settled);
+    }
+
     void failed(Attempt attempt, Failure cause) {
-        if (attempt.round() == round && !attempt.shipment().settled && flow.failure() == null) {
+        if (!isCurrent(attempt)) {
+            return;
+        }
+        if (attempt.turn() == null) {
             retry(attempt.shipment(), cause);
+            return;
+        }
+        ration.withdraw();
+        if (attempt.shipment().settled || goesOn(attempt.shipment(), cause)) {
+            backOff(cause);
+        }
+    }
+
+    /** The entries before the refused one stay under way. */
+    private void refusedRoom(Attempt attempt, Verdict verdict) {
+        if (!isCurrent(attempt)) {
+            return;
+        }
+        Failure cause = Setbacks.of(shard, verdict);
+        if (goesOn(attempt.shipment(), cause)) {
+            lacksRoom = true;
+            paced = verdict == Verdict.PACED;
+            goBackTo(attempt.sequence());
+            ration.refused(attempt.shipment());
+            if (paced && !pause.isFailing()) {
+                pause.countFailure();
+                router.schedule(this);
+            } else {
+                backOff(cause);
+            }
         }
     }
 
     private void retry(PendingEntry shipment, Failure cause) {
+        if (goesOn(shipment, cause)) {
+            lacksRoom = false;
+            paced = false;
+            goBack();
+            backOff(cause);
+        }
+    }
+
+    /** If not, it has told the flow. */
+    private boolean goesOn(PendingEntry shipment, Failure cause) {
         shipment.setback = cause;
-        paced = cause.label().equals(PACED);
-        ProducerOptions options = flow.options;
         if (cause.kind() == Failure.Kind.INVALID) {
             flow.listener.refused(shipment, cause);
-        } else if (!cause.isTransient() || (!flow.waitsForRoom && !paced && cause.kind() == Failure.Kind.OVERLOADED)) {
+        } else if (!cause.isTransient()
+                || (!flow.waitsForRoom && !Setbacks.isPacing(cause) && cause.kind() == Failure.Kind.OVERLOADED)) {
             flow.fail(cause);
         } else if (isOutOfPatience(shipment)) {
-            flow.fail(Failure.unknown("gave up after " + options.patience().toSeconds() + " s: " + cause.getMessage()));
+            flow.fail(Failure.unknown(
+                    "gave up after " + flow.options.patience().toSeconds() + " s: " + cause.getMessage()));
         } else {
-            goBack();
-            long pauseNs =
-                    Math.min(options.maxBackoff().toNanos(), options.backoff().toNanos() << Math.min(failures++, 20));
-            pauseNs = paced ? Math.clamp(pauseNs, LEAST_PACED_PAUSE.toNanos(), LONGEST_PACED_PAUSE.toNanos()) : pauseNs;
-            pauseNs -= options.jitter() ? loop.random().nextLong(pauseNs / 2 + 1) : 0;
-            pause = loop.schedule(Duration.ofNanos(pauseNs), this::resume);
-            router.paused(this);
+            return true;
         }
+        return false;
+    }
+
+    private void backOff(Failure cause) {
+        PendingEntry oldest = oldestUnsettled();
+        pause.backOff(cause, oldest == null ? loop.nowNs() : oldest.queuedNs);
     }
 
     /** Gives up if a write has waited too long, though no attempt has failed. */
@@ -296,8 +394,8 @@ final class ShardQueue {
     /** Sends everything again at once, as for a new owner, which has none of it in hand. */
     void startOver() {
         goBack();
-        failures = 0;
-        resume();
+        ration.end();
+        pause.reset();
     }
 
     /** Whether it can log nothing more with its flow's aliases. No entry can pass one that was refused. */
@@ -340,25 +438,25 @@ final class ShardQueue {
     }
 
     private void goBack() {
-        round++;
-        audits.clear();
-        while (!sent.isEmpty()) {
-            unsent.addFirst(sent.removeLast());
-        }
+        goBackTo(Long.MIN_VALUE);
     }
 
-    private void resume() {
-        if (pause != null) {
-            pause.cancel();
-            pause = null;
+    private void goBackTo(long sequence) {
+        ration.withdraw();
+        audits.removeIf(entry -> entry.sequence >= sequence);
+        while (!sent.isEmpty() && sent.getLast().sequence >= sequence) {
+            sent.getLast().round++;
+            unsent.addFirst(sent.removeLast());
         }
-        router.resumed(this);
     }
 
     void abandon(Failure cause) {
         goBack();
         List<PendingEntry> shipments = List.copyOf(unsent);
         unsent.clear();
+        if (pause.isOn()) {
+            pause.resume();
+        }
         shipments.forEach(shipment -> shipment.fail(cause));
     }
 }

@@ -13,16 +13,21 @@ import java.util.function.Predicate;
  * @param aliases the version of {@link Aliases} that the entries' indexes are right for, or its complement if {@link #barred}
  * @param pending the names of all unacknowledged writes of the entries' senders, if those use several. A logged write ties the
  *     earlier ones to its version of the aliases, so it has to wait while one of them is held
+ * @param fromFeeds whether its senders have calls of over {@link #MOST_SMALL_WRITES} writes under way, which their entries need not show
+ * @param turns they are answered like entries, and their places follow those of the entries
  */
 @Compact
 @WireName("writer.append")
-public record Append(byte[] entries, long aliases, UsedNames pending)
+public record Append(byte[] entries, long aliases, UsedNames pending, boolean fromFeeds, List<TurnRequest> turns)
         implements Request<Append.Answers>, Request.CarriesLog, Request.FromClient {
     /** How long an entry may wait for its turn before it is {@linkplain Verdict#PACED turned away}. */
     public static final Duration LONGEST_TURN_WAIT = Duration.ofMillis(400);
 
+    /** A request with no more writes than this is a small change, which goes before feeds. */
+    public static final int MOST_SMALL_WRITES = 16;
+
     public Append(byte[] entries, long aliases) {
-        this(entries, aliases, UsedNames.NONE);
+        this(entries, aliases, UsedNames.NONE, false, List.of());
     }
 
     @Override
@@ -38,7 +43,7 @@ public record Append(byte[] entries, long aliases, UsedNames pending)
     /** Its version is negative, so every writer finds it stale. */
     @Override
     public Append barred() {
-        return isBarred() ? this : new Append(entries, ~aliases, pending);
+        return isBarred() ? this : new Append(entries, ~aliases, pending, fromFeeds, turns);
     }
 
     public boolean isBarred() {
@@ -58,7 +63,7 @@ public record Append(byte[] entries, long aliases, UsedNames pending)
         MOVED,
         /** The shard is being taken over, or its log is slow. It may be logged later. */
         DELAYED,
-        /** The writer's queues are full. */
+        /** The writer's queues or tables are full. The position is 1 if the sender should {@linkplain TurnRequest ask for a turn}. */
         OVERLOADED,
         /** The producer's previous entry must come first. */
         OUT_OF_ORDER,
@@ -74,10 +79,12 @@ public record Append(byte[] entries, long aliases, UsedNames pending)
         STALE,
         /** It waits for the metadata to store a change of names, or the creation of its index. */
         HELD,
-        /** The shard's replicas are behind, so it takes writes only at their pace. The entry should be sent again soon. */
+        /** The shard's replicas are behind, so it takes writes only at their pace. The sender should {@linkplain TurnRequest ask for a turn}. */
         PACED,
         /** Its producer's name has been taken over or deleted. */
-        FENCED
+        FENCED,
+        /** There is room for what a {@link TurnRequest} has asked. The position is 1 if it did not have to wait. */
+        TURN
     }
 
     /**

@@ -1,5 +1,7 @@
 package dev.shardlog.writer;
 
+import static dev.shardlog.protocol.Append.MOST_SMALL_WRITES;
+
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.ProducerId;
 import java.time.Duration;
@@ -13,7 +15,6 @@ import java.util.SequencedMap;
  * resent one by one.
  */
 final class FeedDetector {
-    private static final int MOST_SMALL_WRITES = 16;
     private static final int MOST_FEEDS = 16_384;
     private static final long MEMORY_NS = Duration.ofSeconds(10).toNanos();
 
@@ -28,12 +29,13 @@ final class FeedDetector {
     private final SequencedMap<Sender, Long> feeds = new LinkedHashMap<>();
 
     /** Takes the entries of one append. */
-    void observe(List<Entry> entries, long nowNs) {
+    void observe(List<Entry> entries, boolean fromFeeds, long nowNs) {
         Map<Sender, Long> writes = new LinkedHashMap<>();
         for (Entry entry : entries) {
             // The window counts a pipeline's unanswered entries, of at least a write each.
             Sender sender = Sender.of(entry);
-            if (writes.merge(sender, (long) entry.count(), Long::sum) > MOST_SMALL_WRITES
+            if (fromFeeds
+                    || writes.merge(sender, (long) entry.count(), Long::sum) > MOST_SMALL_WRITES
                     || entry.window() > MOST_SMALL_WRITES) {
                 feeds.putLast(sender, nowNs);
             }

@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Partition;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.TurnRequest;
 import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -25,7 +26,7 @@ import java.util.TreeMap;
 /**
  * Keeps feeds from outrunning the indexers. It asks them how far they have come, and has two limits. What goes far beyond the
  * usual load waits briefly for its partition's {@link SurgeLimit}, so that no backlog forms. Where one has formed all the same,
- * a {@link ShardPace} turns entries away, and their senders resend them.
+ * a {@link ShardPace} turns entries away, and their senders wait for {@link Turns}.
  */
 final class FeedPacer {
     private static final Duration PERIOD = Duration.ofMillis(300);
@@ -65,10 +66,10 @@ final class FeedPacer {
     }
 
     /** Call it with each append, before {@link #mustWait} and {@link #admits}. */
-    void observe(List<Entry> entries) {
+    void observe(List<Entry> entries, boolean fromFeeds) {
         awakeNs = loop.awakeNs();
         if (limitedShards > 0 || surging) {
-            feeds.observe(entries, loop.nowNs());
+            feeds.observe(entries, fromFeeds, loop.nowNs());
         }
     }
 
@@ -119,20 +120,46 @@ final class FeedPacer {
             // In one period the log can take what the replicas need seconds for.
             pollNow();
         }
-        boolean admitted = log == null
-                || limitedShards == 0
-                || shard.pace.admits(log.next())
-                || !log.isNew(entry)
-                || (!feeds.isFromFeed(entry) && shard.pace.takeFromReserve(entry.count()));
+        boolean admitted = log == null || limitedShards == 0 || !log.isNew(entry) || admitsNewcomer(shard, entry);
         pacedEntries += admitted ? 0 : 1;
         return admitted;
     }
 
+    private boolean admitsNewcomer(OwnedShard shard, Entry entry) {
+        boolean small = !feeds.isFromFeed(entry);
+        return !shard.line.hasAhead(small) && takeBacklogRoom(shard, entry.count(), small);
+    }
+
+    private static boolean takeBacklogRoom(OwnedShard shard, int writes, boolean small) {
+        return shard.pace.admits(shard.next() + shard.line.promisedWrites())
+                || (small && shard.pace.takeFromReserve(writes));
+    }
+
+    /** Takes the room for a turn, if there is any. Its entries then pass both limits. */
+    boolean takeRoom(OwnedShard shard, TurnLine.Waiting waiting, boolean atOnce) {
+        awakeNs = loop.awakeNs();
+        TurnRequest request = waiting.request();
+        SurgeQueue surge = shard.surge;
+        if (!takeBacklogRoom(shard, request.writes(), waiting.small())
+                || (surge != null
+                        && !waiting.small()
+                        && !surge.hasRoomForTurn(loop.nowNs() - waiting.sinceNs(), awakeNs))) {
+            return false;
+        }
+        pacedEntries += atOnce ? 0 : 1;
+        noteLoad(shard, request.writes(), request.bytes(), !waiting.small());
+        return true;
+    }
+
+    /** For an entry that had no turn. */
     void noteLogged(OwnedShard shard, Entry entry) {
+        noteLoad(shard, entry.count(), entry.size(), surging && feeds.isFromFeed(entry));
+    }
+
+    private void noteLoad(OwnedShard shard, int writes, int bytes, boolean fromFeed) {
         SurgeQueue surge = shard.surge;
         if (surge != null) {
-            long load = entry.size() + (long) SurgeLimit.WRITE_BYTES * entry.count();
-            surge.limit.take(load, surging && feeds.isFromFeed(entry), awakeNs);
+            surge.limit.take(bytes + (long) SurgeLimit.WRITE_BYTES * writes, fromFeed, awakeNs);
             if (!surging && surge.limit.isLimiting()) {
                 surging = true;
                 pollNow();

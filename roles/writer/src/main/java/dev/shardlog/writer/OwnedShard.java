@@ -34,6 +34,7 @@ final class OwnedShard {
     final int epoch;
     final StallTimer progress;
     final ShardPace pace = new ShardPace();
+    final TurnLine line = new TurnLine();
     final ReleaseTimes releases = new ReleaseTimes();
 
     /** That of its partition, if it has one. */
@@ -177,6 +178,7 @@ final class OwnedShard {
     void close() {
         phase = Phase.CLOSED;
         lead(null);
+        line.close();
         parked.forEach(waiting -> waiting.reply().refuse(waiting.place(), Verdict.MOVED));
         if (log != null) {
             log.close();

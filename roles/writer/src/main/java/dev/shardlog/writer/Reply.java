@@ -19,6 +19,7 @@ final class Reply implements Waiter {
     private final Consumer<Append.Answers> earlyParts;
     private final Consumer<Reply> onNews;
     private final BitSet open = new BitSet();
+    private final BitSet mayAskForTurn = new BitSet(0);
     private final Meter[] meters;
 
     /** Each entry's number of writes. */
@@ -46,6 +47,11 @@ final class Reply implements Waiter {
         counts[place] = entry.count();
     }
 
+    /** If the entry is refused as overloaded, its sender is told that a turn would help. */
+    void offerTurn(int place) {
+        mayAskForTurn.set(place);
+    }
+
     CompletableFuture<Append.Answers> last() {
         return last;
     }
@@ -54,7 +60,8 @@ final class Reply implements Waiter {
     public void answer(int entry, Verdict verdict, long position, long timestamp) {
         if (open.get(entry)) {
             open.clear(entry);
-            Append.Answers.put(unsent, unsentCount++, entry, verdict, position, timestamp);
+            boolean invites = verdict == Verdict.OVERLOADED && mayAskForTurn.get(entry);
+            Append.Answers.put(unsent, unsentCount++, entry, verdict, invites ? 1 : position, timestamp);
             announce();
         }
     }

@@ -29,6 +29,8 @@ final class ShardPace {
     /** Once all is searchable, this calm is enough. A feed that was turned away has come back long before. */
     private static final long CALM_WHEN_IDLE_NS = Duration.ofMillis(500).toNanos();
 
+    private static final long FEED_RETURNS_NS = Duration.ofSeconds(2).toNanos();
+
     /** A backlog that would take this long need not grow old to count. The log can be 30 times as fast as its replicas. */
     private static final Duration FLOOD = Duration.ofSeconds(3);
 
@@ -65,6 +67,7 @@ final class ShardPace {
     private long swampedNs;
     private boolean limited;
     private long neededLimitNs;
+    private long feedExpectedUntilNs = Long.MIN_VALUE;
     private long updatedNs;
     private double reserve;
 
@@ -103,7 +106,7 @@ final class ShardPace {
         hasGuide = !counted.isEmpty();
         swamped &= hasGuide;
         boolean idle = hasGuide && median(counted, Progress::searchable).searchable() >= next;
-        limited &= nowNs - neededLimitNs < (idle ? CALM_WHEN_IDLE_NS : CALM_NS);
+        limited &= nowNs - neededLimitNs < (idle ? CALM_WHEN_IDLE_NS : CALM_NS) || nowNs < feedExpectedUntilNs;
         if (hasGuide) {
             follow(median(counted, Progress::applied), median(counted, Progress::searchable), tail, next, nowNs);
         }
@@ -171,6 +174,11 @@ final class ShardPace {
         }
         neededLimitNs = updatedNs;
         return false;
+    }
+
+    /** A feed has gone without its turn. If the limit ended before it is back, it would flood the shard anew. */
+    void expectFeed() {
+        feedExpectedUntilNs = updatedNs + FEED_RETURNS_NS;
     }
 
     /** For a small change that {@link #admits} has turned down. */

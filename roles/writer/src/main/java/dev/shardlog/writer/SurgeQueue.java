@@ -17,6 +17,9 @@ final class SurgeQueue {
     /** A copy that is this far behind the quickest slows no feed. */
     private static final long OUT_OF_TOUCH_NS = Duration.ofMillis(500).toNanos();
 
+    /** A feed that still waits for a turn is heard of again well within this time. */
+    private static final long TURN_WANTED_NS = Duration.ofMillis(20).toNanos();
+
     /** What goes on with an entry once it leaves. */
     interface Turn {
         void take(Entry entry, boolean hasRoom);
@@ -29,8 +32,10 @@ final class SurgeQueue {
     final SurgeLimit limit;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private final Map<String, Delay> delays = new LinkedHashMap<>();
+    private long turnWantedUntilNs;
 
     SurgeQueue(long nowNs) {
+        this.turnWantedUntilNs = nowNs;
         this.limit = new SurgeLimit(nowNs);
     }
 
@@ -56,6 +61,14 @@ final class SurgeQueue {
         }
     }
 
+    /** Whether there is room for a feed that has waited for a turn this long, with its entries still at home. */
+    boolean hasRoomForTurn(long waitNs, long nowNs) {
+        limit.waited(waitNs, nowNs);
+        boolean hasRoom = limit.hasRoom(nowNs);
+        turnWantedUntilNs = hasRoom ? turnWantedUntilNs : nowNs + TURN_WANTED_NS;
+        return hasRoom;
+    }
+
     void turnAway(ProducerId producer) {
         List<Waiting> own = waiting.stream()
                 .filter(each -> each.entry().producer().equals(producer))
@@ -79,6 +92,6 @@ final class SurgeQueue {
                 .mapToLong(Delay::ns)
                 .filter(ns -> ns - leastNs < OUT_OF_TOUCH_NS)
                 .reduce(leastNs, Math::max);
-        limit.hear(mostNs, !waiting.isEmpty(), nowNs);
+        limit.hear(mostNs, !waiting.isEmpty() || nowNs < turnWantedUntilNs, nowNs);
     }
 }

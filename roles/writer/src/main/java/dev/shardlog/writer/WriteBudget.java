@@ -18,6 +18,10 @@ import java.util.Map;
  */
 final class WriteBudget {
     private static final int LOAN_PARTS = 32;
+
+    /** Small changes may pass a share that feeds have filled by this part of it. */
+    private static final int SMALL_CHANGE_PARTS = 8;
+
     private static final int PLACES_WITH_LOANS = 3;
     private static final Duration STUCK = Duration.ofSeconds(1);
     private static final Destination TAKEOVERS = new Destination("", new Placement(List.of()));
@@ -40,9 +44,13 @@ final class WriteBudget {
         this.limitBytes = limitBytes;
     }
 
+    boolean isShort() {
+        return heldBytesAtMost >= limitBytes / 2;
+    }
+
     /** Call it before each request. */
     void recountIfShort() {
-        if (heldBytesAtMost >= limitBytes / 2) {
+        if (isShort()) {
             heldBytesAtMost = heldBytes();
             borrowedBytes.clear();
             stalls.clear();
@@ -62,7 +70,7 @@ final class WriteBudget {
     /** Call it once a tick. It tries the places that stuck loans keep from borrowing, before a write needs that. */
     void watch() {
         recountIfShort();
-        if (heldBytesAtMost < limitBytes / 2 || stalls.isEmpty()) {
+        if (!isShort() || stalls.isEmpty()) {
             return;
         }
         for (OwnedShard shard : shards.all()) {
@@ -74,11 +82,24 @@ final class WriteBudget {
         }
     }
 
-    boolean admits(OwnedShard shard, int bytes) {
-        boolean fits =
-                heldBytesAtMost < limitBytes / 2 || shard.heldBytes() + bytes <= shareBytes() || lend(shard, bytes);
+    boolean admits(OwnedShard shard, int bytes, boolean small) {
+        boolean fits = fitsWithoutLoan(shard, bytes, small) || lend(shard, bytes);
         heldBytesAtMost += fits ? bytes : 0;
         return fits;
+    }
+
+    /** Whether it would admit this much, after what the shard has promised. */
+    boolean hasRoom(OwnedShard shard, int bytes, boolean small) {
+        long promised = shard.line.promisedBytes();
+        return fitsWithoutLoan(shard, small ? bytes : promised + bytes, small)
+                || (shard.heldBytes() + promised < shareBytes() && canLend(lenderOf(shard)));
+    }
+
+    private boolean fitsWithoutLoan(OwnedShard shard, long bytes, boolean small) {
+        long extraBytes = shareBytes() / SMALL_CHANGE_PARTS;
+        return !isShort()
+                || shard.heldBytes() + bytes
+                        <= shareBytes() + (small && bytes <= extraBytes ? shard.borrowedBytes + extraBytes : 0);
     }
 
     private boolean lend(OwnedShard shard, long bytes) {

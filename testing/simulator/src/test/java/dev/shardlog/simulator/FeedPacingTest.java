@@ -8,7 +8,6 @@ import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +82,6 @@ class FeedPacingTest {
     }
 
     @Test
-    @KnownBug(id = "hang-202", failsWith = "attempts for each write")
     void theResendsOfPacedProducersDoNotMultiplyTheLoad() {
         http.await("PUT /shop/_doc/0?refresh=true", "{\"text\":\"new\"}");
         scene.runMillis(3000);
@@ -102,6 +100,60 @@ class FeedPacingTest {
         assertThat(attempts / acknowledged).as("attempts for each write").isLessThan(5);
     }
 
+    /** Each shard gets only a few writes of each call, so no entry shows that it is a feed's. */
+    @Test
+    void tillsPassFeedsOfSmallEntriesAndAllIsNormalSoonAfterwards() {
+        paceOneFeed();
+        List<Producer> feeds = Stream.generate(() -> new Producer(scene.app, scene.router, ProducerOptions.DEFAULT))
+                .limit(64)
+                .toList();
+        feeds.forEach(feed -> feed(feed, 20));
+        scene.runMillis(5000);
+
+        Producer till = new Producer(scene.app, scene.router, ProducerOptions.DEFAULT);
+        for (int sale = 0; sale < 20; sale++) {
+            CompletableFuture<?> acks = till.append(IntStream.range(0, 16)
+                    .mapToObj(id -> Write.upsert("shop", Integer.toString(id), "{}"))
+                    .toList());
+            scene.runMillis(100);
+            assertThat(acks).as("sale %d", sale).isCompleted();
+            scene.runMillis(900);
+        }
+        assertThat(feeds.stream().mapToLong(Producer::attempts).sum())
+                .as("attempts")
+                .isLessThanOrEqualTo(2 * (acknowledged + 64 * 20));
+
+        feeding = false;
+        scene.runMillis(20_000);
+        assertThat(figure("paced_shards")).isZero();
+    }
+
+    @Test
+    void aBulkGetsItsTurnAmongProducersThatNeverLetUp() {
+        paceOneFeed();
+        Stream.generate(() -> new Producer(scene.app, scene.router, ProducerOptions.DEFAULT))
+                .limit(8)
+                .forEach(this::feed);
+        scene.runMillis(5000);
+
+        String producer = newProducer();
+        for (int sequence = 1; sequence <= 5; sequence++) {
+            CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+            http.persist("POST /shop/_append", request(producer, sequence, 60), answer::complete);
+            scene.world.runUntil(Duration.ofSeconds(10), "the bulk is logged", answer::isDone);
+            assertThat(answer).isCompletedWithValueMatching(Http.Answer::isOk);
+        }
+    }
+
+    private void paceOneFeed() {
+        http.await("PUT /shop/_doc/0?refresh=true", "{\"text\":\"new\"}");
+        scene.runMillis(3000);
+        slowIndexers();
+        feed(new Producer(scene.app, scene.router, ProducerOptions.DEFAULT));
+        scene.world.runUntil(Duration.ofSeconds(10), "both shards are paced", () -> figure("paced_shards") == 2);
+        scene.runMillis(30_000);
+    }
+
     private void slowIndexers() {
         for (String indexer : scene.cluster.names(Role.INDEXER)) {
             scene.cluster.node(indexer).disk().setMaxDelay(Duration.ofMillis(120));
@@ -109,15 +161,21 @@ class FeedPacingTest {
     }
 
     private void feed(Producer producer) {
+        feed(producer, 60);
+    }
+
+    private void feed(Producer producer, int count) {
         String document = "{\"text\":\"%s\"}".formatted((producer.attempts() + " ").repeat(200));
-        List<Write> writes = IntStream.range(0, 60)
+        List<Write> writes = IntStream.range(0, count)
                 .mapToObj(id -> Write.upsert("shop", Integer.toString(id), document))
                 .toList();
         scene.app.when(
                 producer.append(writes),
                 acks -> {
                     acknowledged += acks.size();
-                    feed(producer);
+                    if (feeding) {
+                        feed(producer, count);
+                    }
                 },
                 scene.app::fail);
     }

@@ -9,15 +9,20 @@ import java.util.concurrent.atomic.LongAdder;
 public final class GroupTally {
     private final Waits waits = new Waits();
     private final LongAdder attempts = new LongAdder();
+    private final LongAdder turnRequests = new LongAdder();
     private final LongAccumulator slowestAnswerNs = new LongAccumulator(Math::max, 0);
 
     public Waits waits() {
         return waits;
     }
 
-    /** This and {@link #slowestAnswerMs} cover the producers that have ended. */
+    /** This and the next two cover the producers that have ended. */
     public long attempts() {
         return attempts.sum();
+    }
+
+    public long turnRequests() {
+        return turnRequests.sum();
     }
 
     public double slowestAnswerMs() {
@@ -26,6 +31,7 @@ public final class GroupTally {
 
     void ended(Producer producer) {
         attempts.add(producer.attempts());
+        turnRequests.add(producer.turnRequests());
         slowestAnswerNs.accumulate(producer.slowestAnswer().toNanos());
     }
 }

@@ -132,6 +132,8 @@ public record Measures(
             all.put(Metric.ACK_MAX_MS.label() + "." + name, quantile(1, waits));
             all.put(Metric.ATTEMPTS_PER_WRITE.label() + "." + name, new Ratio((double) group.attempts(), (double)
                     waits.count()));
+            all.put("turn_requests_per_write." + name, new Ratio((double) group.turnRequests(), (double)
+                    waits.count()));
             all.put("slowest_answer_ms." + name, new Worst(group.slowestAnswerMs()));
         });
         Bill bill = bill(0, loadS);
