@@ -42,7 +42,7 @@ final class Ration {
     }
 
     /** Asks for the first of these entries, and for those after it that fit in a turn. */
-    TurnRequest ask(int shard, ProducerId producer, Iterable<PendingEntry> unsent, Duration wait) {
+    TurnRequest ask(int shard, ProducerId producer, Iterable<PendingEntry> unsent, int ageMillis, Duration wait) {
         int entries = 0;
         int writes = 0;
         int bytes = 0;
@@ -57,7 +57,7 @@ final class Ration {
             bytes += next.bytes();
             lastAsked = next.sequence;
         }
-        open = new TurnRequest(shard, producer, writes, bytes, (int) wait.toMillis());
+        open = new TurnRequest(shard, producer, writes, bytes, ageMillis, (int) wait.toMillis());
         return open;
     }
 

@@ -148,7 +148,8 @@ final class ShardQueue {
         }
         flow.countTurnRequest();
         PendingEntry first = unsent.getFirst();
-        TurnRequest request = ration.ask(shard, producer, unsent, Duration.ofNanos(waitNs));
+        int ageMillis = Math.clamp((loop.nowNs() - first.queuedNs) / 1_000_000, 0, Integer.MAX_VALUE);
+        TurnRequest request = ration.ask(shard, producer, unsent, ageMillis, Duration.ofNanos(waitNs));
         return new Attempt(this, first, first.sequence, first.round, flow.aliases.version(), false, request);
     }
 

@@ -8,10 +8,11 @@ import java.time.Duration;
  * or {@link Append.Verdict#PACED} once the wait is over. A producer that then asks again soon keeps its place.
  *
  * @param writes those of the entries that it would send
+ * @param ageMillis how long the first of them has been waiting in the producer
  * @param waitMillis how long the writer may keep the answer back
  */
 @Compact
-public record TurnRequest(int shard, ProducerId producer, int writes, int bytes, int waitMillis) {
+public record TurnRequest(int shard, ProducerId producer, int writes, int bytes, int ageMillis, int waitMillis) {
     public static final Duration LONGEST_WAIT = Duration.ofMillis(1500);
 
     public boolean isSound(int shards) {

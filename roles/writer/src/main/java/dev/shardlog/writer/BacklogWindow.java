@@ -14,12 +14,6 @@ final class BacklogWindow {
     /** An idle shard is not updated, and that time says nothing of its speed. */
     private static final double LONGEST_STEP_NS = 3e8;
 
-    /** A stage that lags by less than this share of what is tolerated gets a wider window. */
-    private static final double PROMPT_SHARE = 1.0 / 3;
-
-    private static final double MOST_STRETCH = 4;
-    private static final double STRETCH_NS = 5e8;
-
     private record Tail(long position, long atNs) {}
 
     private final long toleratedNs;
@@ -41,12 +35,6 @@ final class BacklogWindow {
 
     /** The usual number of writes that are not durable yet. They are no backlog, and on objects they would fill the window. */
     private double unreleased;
-
-    /**
-     * A copy that other shards keep busy seems only as fast as the rate that it is given. If a write then takes longer than the
-     * target to pass it, a window without this factor would shrink for ever.
-     */
-    private double stretch = 1;
 
     /**
      * @param tolerated the lag past which the stage is overdue
@@ -80,12 +68,7 @@ final class BacklogWindow {
         updatedNs = nowNs;
 
         unreleased = unreleased * kept + (double) (next - tail) * (1 - kept);
-        boolean prompt = !isOverdue()
-                && recentTails.stream()
-                        .noneMatch(then -> then.position() > position
-                                && (double) (nowNs - then.atNs()) >= PROMPT_SHARE * (double) toleratedNs);
-        stretch = Math.clamp(stretch * StrictMath.exp((prompt ? countedNs : -countedNs) / STRETCH_NS), 1, MOST_STRETCH);
-        long window = (long) (stretch * (double) capacityIn(target.plus(gap)) + unreleased);
+        long window = capacityIn(target.plus(gap)) + (long) unreleased;
         // While a larger backlog drains, feeds get half of the progress, so that none stands still for that long.
         limit = Math.max(position + window, Math.min(limit + progress / 2, next + window));
     }
@@ -102,11 +85,10 @@ final class BacklogWindow {
     /** Counts the writes from this position on. */
     void startAt(long next) {
         limit = next;
-        stretch = 1;
     }
 
-    boolean admits(long next) {
-        return next <= limit;
+    long room(long next) {
+        return limit - next + 1;
     }
 
     double writesPerSecond() {

@@ -42,6 +42,7 @@ final class FeedPacer {
     private final FeedDetector feeds = new FeedDetector();
     private final Set<String> asking = new HashSet<>();
     private final Map<Integer, SurgeQueue> surges = new TreeMap<>();
+    private final Map<Integer, BacklogRoom> rooms = new TreeMap<>();
     private final long mostWaitingBytes;
     private final Trigger release;
     private Loop.Timer nextPoll;
@@ -131,8 +132,12 @@ final class FeedPacer {
     }
 
     private static boolean takeBacklogRoom(OwnedShard shard, int writes, boolean small) {
-        return shard.pace.admits(shard.next() + shard.line.promisedWrites())
-                || (small && shard.pace.takeFromReserve(writes));
+        boolean admitted =
+                shard.pace.admitsIf(shard.room.admits(small)) || (small && shard.pace.takeFromReserve(writes));
+        if (admitted && shard.pace.isLimited()) {
+            shard.room.take(writes);
+        }
+        return admitted;
     }
 
     /** Takes the room for a turn, if there is any. Its entries then pass both limits. */
@@ -140,10 +145,8 @@ final class FeedPacer {
         awakeNs = loop.awakeNs();
         TurnRequest request = waiting.request();
         SurgeQueue surge = shard.surge;
-        if (!takeBacklogRoom(shard, request.writes(), waiting.small())
-                || (surge != null
-                        && !waiting.small()
-                        && !surge.hasRoomForTurn(loop.nowNs() - waiting.sinceNs(), awakeNs))) {
+        if ((surge != null && !waiting.small() && !surge.hasRoomForTurn(loop.nowNs() - waiting.sinceNs(), awakeNs))
+                || !takeBacklogRoom(shard, request.writes(), waiting.small())) {
             return false;
         }
         pacedEntries += atOnce ? 0 : 1;
@@ -173,7 +176,7 @@ final class FeedPacer {
         nextPoll = loop.schedule(Duration.ZERO, this::poll);
     }
 
-    /** Gives each shard the queue of its partition. One that has lost its shards stays until it is empty. */
+    /** Gives each shard the queue and the room of its partition. A queue that has lost its shards stays until it is empty. */
     private void updateSurges(Layout layout) {
         long nowNs = loop.awakeNs();
         Map<Integer, Integer> owned = new TreeMap<>();
@@ -182,6 +185,7 @@ final class FeedPacer {
                 OwnedShard shard = shards.get(number);
                 if (shard != null) {
                     shard.surge = surges.computeIfAbsent(partition.id(), id -> new SurgeQueue(nowNs));
+                    shard.room = rooms.computeIfAbsent(partition.id(), id -> new BacklogRoom());
                     owned.merge(partition.id(), 1, Integer::sum);
                 }
             }
@@ -192,6 +196,7 @@ final class FeedPacer {
                         .update((double) count / partition.shards().size(), nowNs);
             }
         }
+        rooms.keySet().retainAll(owned.keySet());
         surges.entrySet()
                 .removeIf(each ->
                         !owned.containsKey(each.getKey()) && each.getValue().isEmpty());
@@ -207,6 +212,7 @@ final class FeedPacer {
         ClusterState state = metadata.state();
         Map<String, Map<Integer, Long>> tailsByIndexer = new TreeMap<>();
         updateSurges(state.layout());
+        shards.all().forEach(shard -> shard.room.clear());
         limitedShards = 0;
         boolean soon = false;
         for (OwnedShard shard : shards.all()) {
@@ -216,6 +222,9 @@ final class FeedPacer {
                 shard.pace.update(log.tail(), log.next(), loop.awakeNs());
                 limitedShards +=
                         shard.pace.isLimited() || (shard.surge != null && shard.surge.limit.isLimiting()) ? 1 : 0;
+                if (shard.pace.isLimited()) {
+                    shard.room.add(shard.pace, log.next() + shard.line.promisedWrites());
+                }
                 soon |= shard.pace.needsNews();
                 for (String indexer : state.layout().replicasOf(shard.number)) {
                     tailsByIndexer

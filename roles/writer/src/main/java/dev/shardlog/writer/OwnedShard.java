@@ -41,6 +41,9 @@ final class OwnedShard {
     @Nullable
     SurgeQueue surge;
 
+    /** Shared with the others of its partition. */
+    BacklogRoom room = new BacklogRoom();
+
     long gainedNs;
 
     /** The last order seen for it. */

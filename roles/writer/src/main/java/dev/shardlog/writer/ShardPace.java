@@ -17,13 +17,13 @@ final class ShardPace {
     /** Gets and changes of numbers wait for the applying. */
     private static final Duration APPLY_TOLERATED = Duration.ofMillis(1500);
 
-    private static final Duration APPLY_TARGET = Duration.ofMillis(100);
+    private static final Duration APPLY_TARGET = Duration.ofMillis(600);
 
     /** A window also covers the time until the next report, up to this. Otherwise replicas on a busy machine would run dry. */
     private static final long LONGEST_GAP_NS = Duration.ofMillis(400).toNanos();
 
     private static final Duration SEARCH_TOLERATED = Duration.ofSeconds(3);
-    private static final Duration SEARCH_TARGET = Duration.ofSeconds(1);
+    private static final Duration SEARCH_TARGET = Duration.ofMillis(2500);
     private static final long CALM_NS = Duration.ofSeconds(5).toNanos();
 
     /** Once all is searchable, this calm is enough. A feed that was turned away has come back long before. */
@@ -163,17 +163,32 @@ final class ShardPace {
         return limited && hasGuide;
     }
 
-    /** Whether an entry of any size may take this position. */
+    /** Whether an entry of any size may take this position, by this shard's windows alone. */
     boolean admits(long next) {
-        if (!isLimited()
-                || windows == null
-                || (!isShortOfRoom
-                        && windows.applied().admits(next)
-                        && (!hasTextBacklog || windows.searchable().admits(next)))) {
+        return admitsIf(room(next) > 0);
+    }
+
+    /** The same, by the room that it shares with others. */
+    boolean admitsIf(boolean hasRoom) {
+        if (!isLimited() || (hasRoom && !isShortOfRoom)) {
             return true;
         }
         neededLimitNs = updatedNs;
         return false;
+    }
+
+    /** How many writes its windows take from this position on. It is negative if they are overdrawn. */
+    long room(long next) {
+        return windows == null
+                ? 0
+                : Math.min(
+                        windows.applied().room(next),
+                        hasTextBacklog ? windows.searchable().room(next) : Long.MAX_VALUE);
+    }
+
+    /** What its copies apply in the time that small changes may add to their lag. */
+    long overdraft() {
+        return windows == null ? 0 : windows.applied().capacityIn(APPLY_TOLERATED);
     }
 
     /** A feed has gone without its turn. If the limit ended before it is back, it would flood the shard anew. */

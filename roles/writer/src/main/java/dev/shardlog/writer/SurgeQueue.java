@@ -63,9 +63,11 @@ final class SurgeQueue {
 
     /** Whether there is room for a feed that has waited for a turn this long, with its entries still at home. */
     boolean hasRoomForTurn(long waitNs, long nowNs) {
-        limit.waited(waitNs, nowNs);
         boolean hasRoom = limit.hasRoom(nowNs);
-        turnWantedUntilNs = hasRoom ? turnWantedUntilNs : nowNs + TURN_WANTED_NS;
+        if (!hasRoom) {
+            limit.waited(waitNs, nowNs);
+            turnWantedUntilNs = nowNs + TURN_WANTED_NS;
+        }
         return hasRoom;
     }
 

@@ -62,6 +62,15 @@ final class TurnLine {
         return !changes.isEmpty() || (!small && !feeds.isEmpty());
     }
 
+    /** Since when the writes of the first feed in line have been waiting. */
+    long firstFeedSinceNs() {
+        if (feeds.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        Waiting first = feeds.firstEntry().getValue();
+        return first.sinceNs() - first.request().ageMillis() * 1_000_000L;
+    }
+
     /** It replaces an earlier request of the same producer. */
     void add(Waiting waiting) {
         Ticket kept = tickets.get(waiting.request().producer());

@@ -5,8 +5,14 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /** Gives turns to the producers in each shard's {@link TurnLine}, as the writer's memory and the indexers have room. */
 final class Turns {
@@ -23,6 +29,8 @@ final class Turns {
 
     /** The one that was served longest ago is first, since those of a partition share its room. */
     private final SequencedSet<OwnedShard> waitedFor = new LinkedHashSet<>();
+
+    private final Set<BacklogRoom> oldestIsNext = new HashSet<>();
 
     Turns(Loop loop, OwnedShards shards, WriteBudget budget, FeedPacer pacer) {
         this.loop = loop;
@@ -47,17 +55,40 @@ final class Turns {
 
     private void serveAll() {
         budget.recountIfShort();
-        ArrayDeque<OwnedShard> round = new ArrayDeque<>(waitedFor);
-        for (OwnedShard shard = round.poll(); shard != null; shard = round.poll()) {
-            if (serveOne(shard, false)) {
-                round.addLast(shard);
-                waitedFor.addLast(shard);
-            } else if (!shard.line.hasAhead(false)) {
-                waitedFor.remove(shard);
+        Map<BacklogRoom, ArrayDeque<OwnedShard>> rivals = new LinkedHashMap<>();
+        for (OwnedShard shard : waitedFor) {
+            boolean served = true;
+            while (served && shard.line.hasAhead(true)) {
+                served = serveOne(shard, false);
             }
+            rivals.computeIfAbsent(shard.room, room -> new ArrayDeque<>()).addLast(shard);
         }
+        rivals.forEach(this::serveFeeds);
+        waitedFor.removeIf(shard -> !shard.line.hasAhead(false));
+        oldestIsNext.retainAll(rivals.keySet());
         if (!waitedFor.isEmpty()) {
             serve.request();
+        }
+    }
+
+    /** Every other turn goes to the shard with the oldest writes, so a hot one keeps up. The rest go round, so none starves. */
+    private void serveFeeds(BacklogRoom room, ArrayDeque<OwnedShard> round) {
+        while (!round.isEmpty()) {
+            if (oldestIsNext.contains(room)
+                    && serveOne(
+                            Collections.min(round, Comparator.comparingLong(shard -> shard.line.firstFeedSinceNs())),
+                            false)) {
+                oldestIsNext.remove(room);
+            }
+            while (!round.isEmpty() && !serveOne(round.getFirst(), false)) {
+                round.removeFirst();
+            }
+            OwnedShard served = round.pollFirst();
+            if (served != null) {
+                round.addLast(served);
+                waitedFor.addLast(served);
+                oldestIsNext.add(room);
+            }
         }
     }
 
