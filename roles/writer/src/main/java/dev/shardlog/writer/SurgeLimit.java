@@ -6,7 +6,7 @@ package dev.shardlog.writer;
  * more. The rest passes while the copies apply it promptly. See journal/surges.md.
  *
  * <pre>
- * learning  there is no limit, since it has seen no steady load, or one that keeps the partition busy
+ * learning  there is no limit, since it has seen no steady load
  * watching  a token bucket takes the usual load and its bursts
  * limiting  the bucket ran out. The rate follows the copies' delay, until nothing has had to wait for a while
  * </pre>
@@ -32,6 +32,9 @@ final class SurgeLimit {
 
     /** A partition with so much usual load needs all its speed to work off a backlog, and a short delay costs some of that. */
     private static final double BUSY_RATE = 8 << 20;
+
+    /** So its feeds may pass a new limit by this much of the usual load. Only what goes on after that is a flood. */
+    private static final double BUSY_CREDIT_S = 8;
 
     /** These three are in terms of the usual load. */
     private static final double FIRST_FACTOR = 1.5;
@@ -72,6 +75,7 @@ final class SurgeLimit {
     private int secondsToLearn = LEARNING_SECONDS;
     private boolean limiting;
     private double tokens;
+    private double credit;
     private double rate;
 
     /** The share of the rate that is given now. The rate itself moves slowly, and alone it would overshoot. */
@@ -106,7 +110,7 @@ final class SurgeLimit {
     /** Whether a feed's entry of any size may be logged now. */
     boolean hasRoom(long nowNs) {
         refill(nowNs);
-        return !limiting || tokens > 0;
+        return !limiting || tokens > 0 || credit > 0;
     }
 
     /** Counts what is logged. */
@@ -115,12 +119,19 @@ final class SurgeLimit {
         taken += (double) load;
         takenSinceNeeded += (double) load;
         takenNs = nowNs;
-        if (secondsToLearn == 0 && (fromFeed || !limiting)) {
+        if (limiting && fromFeed && tokens <= 0 && credit > 0) {
+            credit -= (double) load;
+            // The delay that follows is the surge's doing, and takes about this long to work off.
+            aboveFloorNs = nowNs + (long) (BUSY_CREDIT_S * 1e9);
+            takenSinceNeeded = 0;
+            neededNs = nowNs;
+        } else if (secondsToLearn == 0 && (fromFeed || !limiting)) {
             tokens -= (double) load;
         }
         if (tokens < 0 && !limiting) {
             limiting = true;
             rate = firstRate();
+            credit = usualRate > share * BUSY_RATE ? BUSY_CREDIT_S * usualRate : 0;
             throttle = 1;
             takenSinceNeeded = 0;
             neededNs = nowNs;
@@ -157,7 +168,7 @@ final class SurgeLimit {
         }
         usualDelayS *= fade(stepS, DELAY_FADES_S);
         if (rate > leastRate() + share * LEAST_RATE) {
-            aboveFloorNs = nowNs;
+            aboveFloorNs = Math.max(aboveFloorNs, nowNs);
         } else if (seconds(nowNs - aboveFloorNs) > IN_VAIN_S) {
             usualDelayS = recentDelayS;
             aboveFloorNs = nowNs;
@@ -188,8 +199,7 @@ final class SurgeLimit {
         }
         if (limiting) {
             usualRate *= ownedShare / share;
-        } else if (usualRate > share * BUSY_RATE
-                || (recentRate < STALLED_SHARE * usualRate && usualRate > share * HEAVY_RATE)) {
+        } else if (recentRate < STALLED_SHARE * usualRate && usualRate > share * HEAVY_RATE) {
             learnAnew(LONGEST_STALL_SECONDS);
         } else if (unguided || ownedShare > share || seconds(nowNs - takenNs) > LONGEST_SILENCE_S) {
             learnAnew(LEARNING_SECONDS);

@@ -1,5 +1,7 @@
 package dev.shardlog.writer;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,9 +120,10 @@ class SurgeQueueTest {
         assertThat(longestWaitMs).isLessThanOrEqualTo(400);
     }
 
-    @Test
-    void aFloodOnTopOfASteadyLoadSettlesToAShortDelay() {
-        send(SPEED / 10, 20);
+    @ParameterizedTest
+    @ValueSource(ints = {SPEED / 10, SPEED / 3})
+    void aFloodOnTopOfASteadyLoadSettlesToAShortDelay(int usual) {
+        send(usual, 20);
         send(3 * SPEED, 15);
         first.worstDelayMs = 0;
         assertThat(send(3 * SPEED, 60)).isGreaterThan(SPEED * 95L / 100);
@@ -170,12 +173,21 @@ class SurgeQueueTest {
     }
 
     @Test
-    void theUsualLoadIsFreeAgainAfterASurgeThoughTheCopiesHaveBecomeSlow() {
-        send(SPEED / 10, 20);
+    void whatAStallKeptBackOfAHeavyLoadFollowsAtOnce() {
+        send(SPEED / 2, 20);
+        send(SPEED / 20, 4);
+        send(5 * SPEED / 2, 1);
+        assertThat(heldBack).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SPEED / 10, SPEED / 2})
+    void theUsualLoadIsFreeAgainAfterASurgeThoughTheCopiesHaveBecomeSlow(int usual) {
+        send(usual, 20);
         copies.forEach(copy -> copy.latencyMs = 250);
         send(3 * SPEED, 2);
         assertThat(queue.limit.isLimiting()).isTrue();
-        send(SPEED / 10, 4);
+        send(usual, 4);
         assertThat(queue.limit.isLimiting()).isFalse();
     }
 
