@@ -20,5 +20,10 @@
       <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-reader</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

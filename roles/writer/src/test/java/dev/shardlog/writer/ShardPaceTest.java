@@ -3,6 +3,7 @@ package dev.shardlog.writer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.reader.AskProgress.Progress;
+import dev.shardlog.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -149,6 +150,19 @@ class ShardPaceTest {
 
         assertThat(feed(SPEED / 2, 10)).isEqualTo(SPEED / 2);
         assertThat(pace.isLimited()).isFalse();
+    }
+
+    @Test
+    @KnownBug(id = "hang-660", failsWith = "writes a second")
+    void copiesThatAreStarvedOfCpuGetTheirUsualLoadAgainAfterAStall() {
+        delaySteps = 20;
+        feed(SPEED / 2, 10);
+        replicas.forEach(replica -> replica.appliesPerSecond = 0);
+        feed(SPEED / 2, 2);
+        assertThat(pace.isLimited()).isTrue();
+        replicas.forEach(replica -> replica.appliesPerSecond = SPEED);
+        feed(SPEED / 2, 30);
+        assertThat(feed(SPEED / 2, 120)).as("writes a second").isGreaterThan(SPEED / 2 * 85L / 100);
     }
 
     @Test
