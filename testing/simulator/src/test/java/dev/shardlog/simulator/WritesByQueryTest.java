@@ -2,8 +2,13 @@ package dev.shardlog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.query.messages.PinMessages;
+import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -79,6 +84,25 @@ class WritesByQueryTest {
                 .isEqualTo(PRODUCTS - answer.get(counter).intValue());
         assertThat(count("shop", 5)).isEqualTo(PRODUCTS / 2);
         assertThat(count("shop", 0)).isEqualTo(soldOut);
+    }
+
+    @Test
+    void manyAtOnceTakeTurnsForTheMemoryOfTheirPages() {
+        Set<String> reading = new HashSet<>();
+        Wires.Rule slow = world.wires()
+                .hold(message -> message.request() instanceof PinMessages.Open open
+                        && (reading.add(open.key()) || reading.contains(open.key())));
+        List<CompletableFuture<Http.Answer>> jobs = IntStream.range(0, 12)
+                .mapToObj(n -> send("writer-1", "POST /shop/_update_by_query?q=_id:p" + n, ""))
+                .toList();
+        world.runFor(Duration.ofMillis(500));
+        assertThat(reading).hasSizeBetween(1, 2);
+
+        slow.lift();
+        assertThat(jobs)
+                .allSatisfy(
+                        job -> assertThat(world.await(job).json().get("updated").intValue())
+                                .isOne());
     }
 
     @Test

@@ -276,11 +276,11 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
         added.replace(target, field.with(field.options().asCopied()));
     }
 
-    /** What makes the terms of a field and its multi-fields. Fails if any of them names an analyser that the index lacks. */
+    /** What makes the terms of a field and its multi-fields, and of their searches. Fails if any of them names an analyser that the index lacks. */
     private static List<Analysis> indexingOf(Mapping mapping, Field field) {
         List<Analysis> all = new ArrayList<>();
         if (field.type() == FieldType.TEXT || field.type() == FieldType.COMPLETION) {
-            var _ = mapping.searchAnalysisOf(field);
+            all.add(mapping.searchAnalysisOf(field));
             all.add(mapping.analysisOf(field));
         }
         Optional.ofNullable(mapping.normalizerOf(field)).ifPresent(all::add);

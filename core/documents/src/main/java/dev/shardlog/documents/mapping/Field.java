@@ -112,7 +112,7 @@ public record Field(
         NavigableMap<String, Field> others = new TreeMap<>(fields);
         others.replaceAll((name, other) -> other.essence());
         return new Field(type, indexed, docValues, ignoreAbove, null, others, dynamicNumber, null)
-                .with(options().essence());
+                .with(options().essence(type));
     }
 
     /** The path under which a dynamic number's doubles are indexed. No field has it, since it ends in a blank part. */

@@ -198,7 +198,10 @@ final class FieldJson {
                 .put("analyzer", field.analyzer())
                 .put(
                         "search_analyzer",
-                        Objects.equals(field.analyzer(), options.searchAnalyzer()) ? null : options.searchAnalyzer())
+                        Objects.equals(field.analyzer(), options.searchAnalyzer())
+                                        && !analyses.defines(Analyses.DEFAULT_SEARCH)
+                                ? null
+                                : options.searchAnalyzer())
                 .put("normalizer", options.normalizer())
                 .put("format", options.format())
                 .put("dynamic", options.dynamic() == null ? null : Json.label(options.dynamic()))

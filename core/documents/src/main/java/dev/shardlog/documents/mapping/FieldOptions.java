@@ -1,6 +1,7 @@
 package dev.shardlog.documents.mapping;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.shardlog.documents.values.FieldType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -111,12 +112,25 @@ public record FieldOptions(
 
     /** For a second declaration of a field that has {@code first}. */
     FieldOptions inPlaceOf(FieldOptions first) {
-        return with(first.copied, first.late, shown);
+        return first.with(first.copied, first.late, shown);
     }
 
-    /** Only what a second declaration has to repeat. */
-    FieldOptions essence() {
-        return with(false, false, null);
+    /** Only what a second declaration has to repeat, in one spelling. Analysers are compared by what they do. */
+    FieldOptions essence(FieldType type) {
+        return new FieldOptions(
+                null,
+                normalizer,
+                copyTo,
+                scale,
+                format,
+                dynamic,
+                disabled,
+                withoutNorms,
+                false,
+                false,
+                null,
+                nesting,
+                reading == null ? null : reading.asShown(type));
     }
 
     private FieldOptions with(boolean isCopied, boolean isLate, @Nullable String inert) {

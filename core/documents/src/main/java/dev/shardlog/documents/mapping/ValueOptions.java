@@ -38,6 +38,18 @@ public record ValueOptions(
                 Json.flag(json, "store", false));
     }
 
+    /** With its {@code null_value} spelled as a mapping shows it. */
+    ValueOptions asShown(FieldType type) {
+        ObjectNode shown = Json.object();
+        render(type, shown);
+        return new ValueOptions(
+                nullValue == null ? null : shown.get("null_value").asString(),
+                ignoresMalformed,
+                shingles,
+                completion,
+                stored);
+    }
+
     void render(FieldType type, ObjectNode json) {
         if (nullValue != null) {
             switch (type) {

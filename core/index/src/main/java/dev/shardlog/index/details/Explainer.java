@@ -100,7 +100,7 @@ final class Explainer implements Detail {
             case Fuzzy fuzzy -> "weight(" + fuzzy.path() + ":" + fuzzy.term() + "~)";
             case MatchPhrase phrase -> "weight(" + phrase.path() + ":\"" + phrase.text() + "\")";
             case PhrasePrefix(MatchPhrase phrase, int _) -> "weight(" + phrase.path() + ":\"" + phrase.text() + "*\")";
-            case BoolPrefix(Match match) ->
+            case BoolPrefix(Match match, boolean _) ->
                 "weight(" + match.fields().getFirst().path() + ":(" + match.text() + "*))";
             default -> "constant score";
         };

@@ -95,9 +95,11 @@ final class SoughtWords {
             case ConstantScore constant -> add(constant.query());
             case FunctionScore functions -> add(functions.query());
             case Match match when isSought(match) -> analyse(match.text(), () -> addWords(match, false));
-            case BoolPrefix(Match match)
+            case BoolPrefix(Match match, boolean starred)
             when isSought(match) ->
-                analyse(match.text(), () -> addWords(match, Analyzers.endsInWord(match.analysis(), match.text())));
+                analyse(
+                        match.text(),
+                        () -> addWords(match, starred || Analyzers.endsInWord(match.analysis(), match.text())));
             case MatchPhrase phrase when counts(phrase.path()) -> analyse(phrase.text(), () -> addPhrase(phrase));
             case PhrasePrefix(MatchPhrase phrase, int _)
             when counts(phrase.path()) -> analyse(phrase.text(), () -> addUnfinishedPhrase(phrase));

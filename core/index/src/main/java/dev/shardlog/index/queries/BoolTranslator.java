@@ -42,11 +42,11 @@ final class BoolTranslator {
                     switch (query) {
                         case Match match
                         when match.spread() ->
-                            MatchTranslator.partsOf(translator, match, false, scored)
+                            MatchTranslator.partsOf(translator, match, MatchTranslator.Prefix.NEVER, scored)
                                     .clauses();
-                        case BoolPrefix(Match match)
+                        case BoolPrefix(Match match, boolean starred)
                         when match.spread() ->
-                            MatchTranslator.partsOf(translator, match, true, scored)
+                            MatchTranslator.partsOf(translator, match, MatchTranslator.Prefix.of(starred), scored)
                                     .clauses();
                         default -> List.of(translator.translate(query, scored));
                     });

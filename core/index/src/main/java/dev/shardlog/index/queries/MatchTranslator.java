@@ -18,9 +18,19 @@ import org.apache.lucene.index.Term;
 final class MatchTranslator {
     private MatchTranslator() {}
 
-    /** @param prefixed whether a word that ends the text is a prefix */
-    static Clause translate(Translator translator, Match match, boolean prefixed, boolean scored) throws IOException {
-        Parts parts = partsOf(translator, match, prefixed, scored);
+    /** When the last word is a prefix. */
+    enum Prefix {
+        NEVER,
+        IF_IT_ENDS_THE_TEXT,
+        ALWAYS;
+
+        static Prefix of(boolean starred) {
+            return starred ? ALWAYS : IF_IT_ENDS_THE_TEXT;
+        }
+    }
+
+    static Clause translate(Translator translator, Match match, Prefix prefix, boolean scored) throws IOException {
+        Parts parts = partsOf(translator, match, prefix, scored);
         if (parts.joined()) {
             return combine(match, parts.clauses());
         }
@@ -36,7 +46,7 @@ final class MatchTranslator {
      */
     record Parts(List<Clause> clauses, boolean joined) {}
 
-    static Parts partsOf(Translator translator, Match match, boolean prefixed, boolean scored) throws IOException {
+    static Parts partsOf(Translator translator, Match match, Prefix prefix, boolean scored) throws IOException {
         return translator
                 .budget()
                 .analysing(
@@ -44,7 +54,9 @@ final class MatchTranslator {
                         () -> analyse(
                                 translator,
                                 match,
-                                prefixed && Analyzers.endsInWord(match.analysis(), match.text()),
+                                prefix == Prefix.ALWAYS
+                                        || (prefix != Prefix.NEVER
+                                                && Analyzers.endsInWord(match.analysis(), match.text())),
                                 scored));
     }
 

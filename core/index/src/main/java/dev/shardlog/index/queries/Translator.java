@@ -106,8 +106,9 @@ public final class Translator {
             case Ids ids -> constant(new EnclosedClause(index, "", TermsTranslator.translate(this, ids)), scored);
             case Nested nested -> nested(nested, scored ? nested.scoring() : Nested.Scoring.NONE);
             case Enclosed(String path, Query outer) -> new EnclosedClause(index, path, translate(outer, scored));
-            case Match match -> MatchTranslator.translate(this, match, false, scored);
-            case BoolPrefix(Match match) -> MatchTranslator.translate(this, match, true, scored);
+            case Match match -> MatchTranslator.translate(this, match, MatchTranslator.Prefix.NEVER, scored);
+            case BoolPrefix(Match match, boolean starred) ->
+                MatchTranslator.translate(this, match, MatchTranslator.Prefix.of(starred), scored);
             case FunctionScore functions -> FunctionTranslator.translate(this, functions, scored);
             case PatternMatch pattern -> constant(RangeTranslator.translate(this, pattern), scored);
             case PhrasePrefix phrase ->

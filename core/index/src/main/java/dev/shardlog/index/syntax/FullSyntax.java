@@ -116,7 +116,7 @@ final class FullSyntax extends QueryParser {
     }
 
     @Override
-    protected Query getPrefixQuery(@Nullable String name, String text) {
+    protected @Nullable Query getPrefixQuery(@Nullable String name, String text) {
         return leaves.prefix(name, text);
     }
 

@@ -3,6 +3,7 @@ package dev.shardlog.index.syntax;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.Shingles;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.index.store.Analyzers;
@@ -107,15 +108,36 @@ final class Leaves {
         });
     }
 
+    /** Null if analysis leaves no word. */
+    @Nullable
     Leaf prefix(@Nullable String field, String text) {
-        return inEach(
-                field,
-                path -> Json.flag(options, "analyze_wildcard", false) && analysisOf(path) != null
-                        ? on(
-                                "match_bool_prefix",
-                                path,
-                                matching(text, "analyzer").put("operator", all && !simple ? "and" : "or"))
-                        : on("prefix", path, Json.object().put("value", normalized(path, text))));
+        boolean analysed = Json.flag(options, "analyze_wildcard", false);
+        DisMax inAll = anyOf(field, path -> {
+            Analysis analysis = analysed ? analysisOf(path) : null;
+            return analysis == null ? prefixIn(path, normalized(path, text)) : analysedPrefixIn(path, analysis, text);
+        });
+        return !simple && !inAll.queries().isEmpty() && withWords(inAll) == null ? null : new Leaf(inAll);
+    }
+
+    private Query analysedPrefixIn(String path, Analysis analysis, String text) {
+        List<Analyzers.Word> words = syntax.wordsOf(analysis, text);
+        if (words.size() == 1 && !simple) {
+            return prefixIn(path, words.getFirst().text());
+        }
+        Query typed = on("match_bool_prefix", path, matching(text, "analyzer").put("operator", all ? "and" : "or"));
+        return typed instanceof BoolPrefix(Match match, boolean _) ? new BoolPrefix(match, true) : typed;
+    }
+
+    /** A {@code query_string} ranks by the term that a {@code search_as_you_type} has for the prefix. */
+    private Query prefixIn(String path, String prefix) {
+        Field field = parser.mapping().searchable(path);
+        Shingles shingles = field == null ? null : field.options().values().shingles();
+        ObjectNode value = Json.object().put("value", prefix);
+        if (simple || shingles == null || prefix.isEmpty() || prefix.length() > Shingles.PREFIX_CHARS) {
+            return on("prefix", path, value);
+        }
+        String root = shingles.role() == Shingles.Role.WORDS ? path : path.substring(0, path.lastIndexOf('.'));
+        return on("term", root + "." + Shingles.OF_PREFIXES, value);
     }
 
     /** @param kind {@code wildcard} or {@code regexp} */
@@ -182,7 +204,7 @@ final class Leaves {
             }
             case Boost(Query inner, float factor) -> withWords(inner) == null ? null : factor == 1 ? inner : query;
             case Match match -> syntax.wordsOf(match.analysis(), match.text()).isEmpty() ? null : query;
-            case BoolPrefix(Match match) -> withWords(match) == null ? null : query;
+            case BoolPrefix(Match match, boolean _) -> withWords(match) == null ? null : query;
             case PhrasePrefix(MatchPhrase phrase, int _) -> withWords(phrase) == null ? null : query;
             case MatchPhrase phrase ->
                 syntax.wordsOf(phrase.analysis(), phrase.text()).isEmpty() ? null : query;
@@ -191,6 +213,10 @@ final class Leaves {
     }
 
     private Leaf inEach(@Nullable String field, Function<String, Query> query) {
+        return new Leaf(anyOf(field, query));
+    }
+
+    private DisMax anyOf(@Nullable String field, Function<String, Query> query) {
         List<Query> any = new ArrayList<>();
         fieldsOf(field).forEach((path, boost) -> {
             try {
@@ -207,7 +233,7 @@ final class Leaves {
                 }
             }
         });
-        return new Leaf(new DisMax(any, tieBreaker()));
+        return new DisMax(any, tieBreaker());
     }
 
     private float tieBreaker() {

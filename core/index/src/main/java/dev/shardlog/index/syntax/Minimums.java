@@ -18,7 +18,7 @@ record Minimums(StringSyntax syntax, MinimumMatch minimum) {
     static Query spread(Query run) {
         return switch (run) {
             case Match match -> match.spreadOut();
-            case BoolPrefix(Match match) -> new BoolPrefix(match.spreadOut());
+            case BoolPrefix(Match match, boolean starred) -> new BoolPrefix(match.spreadOut(), starred);
             default -> run;
         };
     }
@@ -28,7 +28,7 @@ record Minimums(StringSyntax syntax, MinimumMatch minimum) {
         return switch (query) {
             case Boost(Query inner, float factor) when underBoosts -> new Boost(apply(inner, true), factor);
             case Match match -> match.with(minimum);
-            case BoolPrefix(Match match) -> new BoolPrefix(match.with(minimum));
+            case BoolPrefix(Match match, boolean starred) -> new BoolPrefix(match.with(minimum), starred);
             case Bool bool ->
                 new Bool(
                         bool.must(),
@@ -44,7 +44,7 @@ record Minimums(StringSyntax syntax, MinimumMatch minimum) {
 
     private int clausesOf(Query query) {
         return switch (query) {
-            case BoolPrefix(Match match) -> clausesOf(match);
+            case BoolPrefix(Match match, boolean _) -> clausesOf(match);
             case Match match
             when match.spread() -> {
                 List<Analyzers.Word> words = syntax.wordsOf(match.analysis(), match.text());

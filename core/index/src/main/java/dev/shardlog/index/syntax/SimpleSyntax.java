@@ -65,7 +65,7 @@ final class SimpleSyntax extends SimpleQueryParser {
     }
 
     @Override
-    protected Query newPrefixQuery(String text) {
+    protected @Nullable Query newPrefixQuery(String text) {
         return leaves.prefix(null, text);
     }
 }

@@ -53,7 +53,10 @@ public record SourceField(
             parser.pathsOf(pattern).stream()
                     .filter(path -> {
                         Field field = parser.mapping().searchable(path);
-                        return field != null && field.options().values().stored();
+                        return field != null
+                                && field.options().values().stored()
+                                && levelOf(parser.mapping(), path)
+                                        .equals(parser.level().path());
                     })
                     .forEach(stored::add);
         }
@@ -95,6 +98,12 @@ public record SourceField(
             }
         }
         return List.copyOf(fields.values());
+    }
+
+    /** The innermost nested field around a path, or an empty text. */
+    private static String levelOf(Mapping mapping, String path) {
+        String parent = path.substring(0, Math.max(0, path.lastIndexOf('.')));
+        return parent.isEmpty() || mapping.isNested(parent) ? parent : levelOf(mapping, parent);
     }
 
     /** Words a value of the source. Null if the field has left it out. A keyword has yet to be normalised. */

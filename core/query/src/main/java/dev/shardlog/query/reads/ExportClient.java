@@ -96,8 +96,11 @@ public final class ExportClient {
         }
         return access.begin().thenCompose(state -> {
             Member holder = state.members().get(words.group(2));
-            if (holder == null || holder.role() != Role.INDEXER || !holder.up()) {
+            if (holder == null || holder.role() != Role.INDEXER) {
                 throw ExportMessages.missing();
+            }
+            if (!holder.up()) {
+                throw Failure.retryable(holder.name() + ", which has that part of the export, does not answer");
             }
             return replicas.call(holder.name(), new ExportMessages.Read(words.group(1), page))
                     .thenApply(ExportMessages.Page::lines);

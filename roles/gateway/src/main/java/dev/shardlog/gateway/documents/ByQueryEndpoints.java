@@ -49,6 +49,9 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
     private static final int BYTES_PER_WRITE = Limits.REQUEST_BYTES / 4;
     private static final int MOST_BODY_BYTES = 1 << 20;
 
+    /** A small hit is a map of strings. */
+    private static final long HEAP_PER_PAGE_BYTE = 4;
+
     /** However many slices are asked for, one does the work. */
     private static final List<String> COMMON = List.of(
             "refresh",
@@ -107,6 +110,9 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
         return request;
     }
 
+    /** What is left of a page once it is written. */
+    private record Copied(String scrollId, long total, boolean wasEmpty) {}
+
     private final class Job {
         private final ApiCall call;
         private final ByQuery request;
@@ -143,16 +149,15 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
             if (Names.parts(request.indexes()).stream().noneMatch(name -> name.contains("*"))) {
                 values.remove("expand_wildcards");
             }
-            return search.scrolling()
-                    .start(
-                            request.indexes(),
-                            new SearchParameters(values, call.caller().name()),
-                            request.firstSearch())
-                    .thenCompose(this::read)
+            return copyPage(() -> search.scrolling()
+                            .start(
+                                    request.indexes(),
+                                    new SearchParameters(values, call.caller().name()),
+                                    request.firstSearch()))
                     .thenCompose(this::runFrom);
         }
 
-        private CompletableFuture<Reply> runFrom(ScrollPage first) {
+        private CompletableFuture<Reply> runFrom(Copied first) {
             String id = first.scrollId();
             long total = Math.min(first.total(), request.mostDocuments());
             follow(completedFuture(first));
@@ -202,31 +207,42 @@ record ByQueryEndpoints(Loop loop, SearchClient search, ActionWriter writer, Wri
                     && Names.indexes(atStart, alias).contains(index);
         }
 
-        private CompletableFuture<ScrollPage> read(JsonReply reply) {
-            return call.offload().run(reply.json().length, () -> ScrollPage.read(reply.json()));
+        /** Reads a page and writes it. It fails only if it has written nothing. */
+        private CompletableFuture<Copied> copyPage(Supplier<CompletableFuture<JsonReply>> fetch) {
+            return memory.forPage(
+                    loop.nowNs() + hold.toNanos(),
+                    room -> fetch.get()
+                            .thenCompose(reply -> {
+                                room.keepAtMost(HEAP_PER_PAGE_BYTE * reply.json().length);
+                                return call.offload().run(reply.json().length, () -> ScrollPage.read(reply.json()));
+                            })
+                            .thenCompose(page -> {
+                                Copied copied = new Copied(
+                                        page.scrollId(),
+                                        page.total(),
+                                        page.hits().isEmpty());
+                                batches += copied.wasEmpty() ? 0 : 1;
+                                return Done.now()
+                                        .thenCompose(ready -> write(new ArrayDeque<>(page.hits()), loop.nowNs()))
+                                        .exceptionally(this::stopFor)
+                                        .thenApply(done -> copied);
+                            }));
         }
 
-        /** Writes a page, and goes on with the next. */
-        private void follow(CompletableFuture<ScrollPage> coming) {
-            loop.detach(coming.thenCompose(page -> {
-                        batches += page.hits().isEmpty() ? 0 : 1;
-                        return write(new ArrayDeque<>(page.hits()), loop.nowNs())
-                                .thenApply(done -> page);
-                    })
-                    .handle((page, error) -> {
-                        if (error != null || page.hits().isEmpty() || isOver()) {
-                            return finished.complete(error == null ? Done.DONE : stopFor(error));
-                        }
-                        follow(patiently(() -> search.scrolling()
-                                        .next(
-                                                page.scrollId(),
-                                                KEEP_ALIVE,
-                                                new SearchParameters(
-                                                        Map.of(), call.caller().name()),
-                                                call.caller()))
-                                .thenCompose(this::read));
-                        return false;
-                    }));
+        /** Goes on with the next page. */
+        private void follow(CompletableFuture<Copied> coming) {
+            loop.detach(coming.handle((page, error) -> {
+                if (error != null || page.wasEmpty() || isOver()) {
+                    return finished.complete(error == null ? Done.DONE : stopFor(error));
+                }
+                follow(patiently(() -> copyPage(() -> search.scrolling()
+                        .next(
+                                page.scrollId(),
+                                KEEP_ALIVE,
+                                new SearchParameters(Map.of(), call.caller().name()),
+                                call.caller()))));
+                return false;
+            }));
         }
 
         private boolean isOver() {

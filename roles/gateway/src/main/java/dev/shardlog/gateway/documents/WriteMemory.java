@@ -28,7 +28,9 @@ final class WriteMemory {
     private final Loop loop;
     private final MemoryQueue actions;
     private final MemoryQueue sources;
+    private final MemoryQueue pages;
     private final long mostSourceBytes;
+    private final long mostPageBytes;
 
     WriteMemory(Loop loop, DocumentClient documents) {
         this.loop = loop;
@@ -38,6 +40,8 @@ final class WriteMemory {
         this.sources = new MemoryQueue(
                 loop, documents.memory().mostForOne() / 4, documents.memory().pool());
         this.mostSourceBytes = documents.mostDetailBytes();
+        this.mostPageBytes = documents.memory().mostForOne();
+        this.pages = new MemoryQueue(loop, 2 * mostPageBytes, documents.memory().pool());
     }
 
     /** @param refused answers in place of {@code request} if that does not get its turn in time */
@@ -52,7 +56,8 @@ final class WriteMemory {
         long ofCopies = documentBytes <= FREE_BYTES ? 0 : COPIES * documentBytes;
         // The largest request has to fit the least heap.
         long bytes = Math.min(ofLines + ofCopies, 2L * HEAP_PER_LINE * BulkLimits.ACTIONS);
-        return inTurn(actions.take(bytes), deadlineNs, request, () -> refused.apply(refusal(keyed, "writes")));
+        return inTurn(
+                actions.take(bytes), deadlineNs, room -> request.get(), () -> refused.apply(refusal(keyed, "writes")));
     }
 
     /** A document's size is not known before its write is logged, so the request waits for room for the largest. */
@@ -63,17 +68,26 @@ final class WriteMemory {
         return inTurn(
                 sources.take(Math.min(count * Limits.DOCUMENT_BYTES, mostSourceBytes)),
                 writes.deadlineNs(),
-                request,
+                room -> request.get(),
                 () -> CompletableFuture.failedFuture(refusal(writes.key() != null, "[_source]s")));
+    }
+
+    /** For a write by query to read a page and write it. It gets room for the largest, and gives back what the page does not need. */
+    <T> CompletableFuture<T> forPage(long deadlineNs, Function<MemoryQueue.Grant, CompletableFuture<T>> step) {
+        return inTurn(
+                pages.take(mostPageBytes),
+                deadlineNs,
+                step,
+                () -> CompletableFuture.failedFuture(refusal(false, "pages")));
     }
 
     private <T> CompletableFuture<T> inTurn(
             CompletableFuture<MemoryQueue.Grant> turn,
             long deadlineNs,
-            Supplier<CompletableFuture<T>> request,
+            Function<MemoryQueue.Grant, CompletableFuture<T>> request,
             Supplier<CompletableFuture<T>> late) {
         if (turn.isDone()) {
-            return turn.thenCompose(room -> room.during(request));
+            return turn.thenCompose(room -> room.during(() -> request.apply(room)));
         }
         // The writes need the other half of their time.
         Duration patience = Duration.ofNanos(Math.max(0, deadlineNs - loop.nowNs()) / 2);
@@ -81,7 +95,7 @@ final class WriteMemory {
                 .handle((room, error) -> error == null)
                 .thenCompose(inTime -> {
                     if (inTime) {
-                        return turn.thenCompose(room -> room.during(request));
+                        return turn.thenCompose(room -> room.during(() -> request.apply(room)));
                     }
                     loop.detach(turn.thenAccept(MemoryQueue.Grant::release));
                     return late.get();
