@@ -103,7 +103,7 @@ def runbook_upgrade(trial):
     trial.read_to_tails("a reader after the upgrade")
     command(trial, "set", "format=latest")
     for backend in ("objects", "brokers"):
-        command(trial, "switch", "--no-guard", "--to", backend)
+        command(trial, "switch", "--to", backend)
         trial.rest(5)
     api.insist("DELETE", "/_log/consumers/warehouse")
     trial.finish()

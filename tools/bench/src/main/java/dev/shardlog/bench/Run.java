@@ -47,6 +47,8 @@ import java.util.stream.Stream;
 
 /** One scenario on one cluster: preload, load and timeline, then the verdict and the metrics. */
 public final class Run {
+    static final String CREATION_FAILED = "creating the index failed: ";
+
     private static final double MOST_LATE_MS = 50;
     private static final double SETTLE_S = 60;
 
@@ -324,7 +326,7 @@ public final class Run {
                     .call("PUT", "/" + stage.index(), mappings)
                     .exceptionally(error -> {
                         Failure failure = Failure.of(error);
-                        stage.say().accept("creating the index failed: " + failure.getMessage());
+                        stage.say().accept(CREATION_FAILED + failure.getMessage());
                         inDoubt.compareAndSet(false, failure.kind() == Failure.Kind.UNKNOWN);
                         throw failure;
                     }));

@@ -66,8 +66,7 @@ final class ClientsUnderSwitch {
             try {
                 awaitRounds(clients);
                 for (String backend : List.of("objects", "brokers")) {
-                    assertThat(Shardlog.commandLine()
-                                    .execute("switch", "--no-guard", "--to", backend, "--dir", dir.toString()))
+                    assertThat(Shardlog.commandLine().execute("switch", "--to", backend, "--dir", dir.toString()))
                             .isZero();
                     awaitRounds(clients);
                 }

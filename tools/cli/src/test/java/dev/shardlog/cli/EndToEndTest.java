@@ -79,7 +79,7 @@ class EndToEndTest {
         ClusterFile manifest = cluster.manifest();
         Map<String, Ack> acked = new ConcurrentHashMap<>();
         try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
-            underLoad(client, acked, "switch --no-guard --to objects", "switch --no-guard --to brokers");
+            underLoad(client, acked, "switch --to objects", "switch --to brokers");
             assertHolds(client.http(), acked, THERE_AND_BACK);
         }
         steerASwitchInWaves();
@@ -206,7 +206,7 @@ class EndToEndTest {
             assertThat(manifest.options().objectStores()).isZero();
             Map<String, Ack> acked = new ConcurrentHashMap<>();
             try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
-                underLoad(client, acked, "switch --no-guard --to objects", "switch --no-guard --to brokers");
+                underLoad(client, acked, "switch --to objects", "switch --to brokers");
                 assertHolds(client.http(), acked, THERE_AND_BACK);
             }
         }
@@ -221,7 +221,7 @@ class EndToEndTest {
             Map<String, Ack> acked = new ConcurrentHashMap<>();
             String move = "move-bucket --to " + describe(minio, store);
             try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
-                underLoad(client, acked, "switch --no-guard --to objects", move, move);
+                underLoad(client, acked, "switch --to objects", move, move);
             }
             terminal.succeeds("down");
             Files.move(Path.of(manifest.node("indexer-1").data()), store.resolve("lost-index"));
@@ -277,7 +277,7 @@ class EndToEndTest {
                     "remove writer-1",
                     "remove indexer-1",
                     "remove broker-1",
-                    "switch --no-guard --to archive",
+                    "switch --to archive",
                     "drain brokers --to objects",
                     "remove broker-2",
                     "remove broker-3",

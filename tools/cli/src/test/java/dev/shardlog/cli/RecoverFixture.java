@@ -8,6 +8,7 @@ import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
+import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.Ports;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +32,7 @@ import tools.jackson.databind.JsonNode;
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class RecoverFixture {
     private static final int PORT = Ports.block();
+    private static final int MOST_ATTEMPTS = 20;
     private static final Duration POLL = Duration.ofMillis(200);
     static final String SMALL = "--shards 1 --metadata 1 --writers 1 --object-stores 1";
 
@@ -66,6 +69,10 @@ abstract class RecoverFixture {
     void keepToObjects() throws InterruptedException {
         terminal.succeeds("fallback --exclude brokers");
         terminal.succeeds("switch --no-guard --to objects");
+        awaitNoneOnBrokers();
+    }
+
+    void awaitNoneOnBrokers() throws InterruptedException {
         while (!terminal.succeeds("status").contains(": 0 on brokers")) {
             Thread.sleep(POLL);
         }
@@ -76,6 +83,22 @@ abstract class RecoverFixture {
         while (await(api.health()).reasons().stream().anyMatch(reason -> reason.contains("archive"))) {
             Thread.sleep(POLL);
         }
+    }
+
+    /** Waits until the reported lag says that the bucket has every write so far. */
+    void awaitCopyOfTheBrokersLog() throws InterruptedException {
+        long endedNs = System.nanoTime();
+        // The margin is for the age of a heartbeat.
+        while (Duration.ofNanos(System.nanoTime() - endedNs).minusSeconds(10).toMillis() < lagMillis()) {
+            Thread.sleep(POLL);
+        }
+    }
+
+    private long lagMillis() {
+        return await(api.status()).nodes().stream()
+                .flatMap(node -> Stream.ofNullable(node.figures().get(Condition.LOG_ARCHIVE_LAG_MILLIS)))
+                .max(Long::compare)
+                .orElse(Long.MAX_VALUE);
     }
 
     void takeOver() throws Exception {
@@ -128,31 +151,45 @@ abstract class RecoverFixture {
         return acked;
     }
 
-    void loadEveryShard(String prefix) {
+    /** Returns the ids by position, for each shard. */
+    Map<Integer, NavigableMap<Long, String>> loadEveryShard(String prefix) {
         String producer = call("POST", "/_log/producers", "").path("producer").asString();
-        JsonNode acks = append(
+        JsonNode acks = appendPastDeadlines(
                 producer,
                 1,
                 IntStream.range(0, 4000).mapToObj(nth -> prefix + nth).toList());
-        assertThat(acks.valueStream().map(ack -> ack.path("shard")).distinct()).hasSize(256);
+        Map<Integer, NavigableMap<Long, String>> acked = new TreeMap<>();
+        for (int nth = 0; nth < acks.size(); nth++) {
+            acked.computeIfAbsent(acks.get(nth).path("shard").asInt(), shard -> new TreeMap<>())
+                    .put(acks.get(nth).path("position").asLong(), prefix + nth);
+        }
+        assertThat(acked).hasSize(256);
+        return acked;
     }
 
-    /** Resends as a producer does, since on busy cores a write may be refused for being slow. */
+    /**
+     * A node that has just started must refuse an append after 1 s, and on busy cores one for every shard is more work than that.
+     * Only that refusal is excused. The simulator's {@code FirstAttemptsTest} excuses none.
+     */
+    private JsonNode appendPastDeadlines(String producer, long sequence, List<String> ids) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return append(producer, sequence, ids);
+            } catch (Failure failure) {
+                if (!failure.getMessage().equals("a shard has not acknowledged the request in time")
+                        || attempt == MOST_ATTEMPTS) {
+                    throw new AssertionError("attempt " + attempt + " at " + ids.getFirst() + " failed", failure);
+                }
+            }
+        }
+    }
+
     private JsonNode append(String producer, long sequence, List<String> ids) {
         String writes = ids.stream()
                 .map(id -> "{'op':'upsert','id':'" + id + "','doc':{'stock':1}}")
                 .collect(Collectors.joining(","));
         String body = "{'producer':'%s','sequence':%d,'writes':[%s]}".formatted(producer, sequence, writes);
-        long untilNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-        while (true) {
-            try {
-                return call("POST", "/products/_append", body).path("acks");
-            } catch (Failure failure) {
-                if (!failure.isTransient() || System.nanoTime() - untilNs > 0) {
-                    throw new AssertionError("the append of " + ids.getFirst() + " failed", failure);
-                }
-            }
-        }
+        return call("POST", "/products/_append", body).path("acks");
     }
 
     Map<Long, String> log(long from) {
@@ -160,9 +197,13 @@ abstract class RecoverFixture {
     }
 
     Map<Long, String> log(long from, long until) {
+        return log(0, from, until);
+    }
+
+    Map<Long, String> log(int shard, long from, long until) {
         Map<Long, String> ids = new TreeMap<>();
         for (long next = from; next < until; ) {
-            LogPage page = await(api.read(0, next, 1000, Duration.ZERO));
+            LogPage page = await(api.read(shard, next, 1000, Duration.ZERO));
             page.records()
                     .forEach(record -> ids.put(record.position(), record.write().id()));
             next = page.records().isEmpty() ? until : page.next();

@@ -1,13 +1,9 @@
 package dev.shardlog.cli;
 
-import static dev.shardlog.client.api.HttpApi.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.log.Gap;
-import dev.shardlog.runtime.Condition;
-import java.time.Duration;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -21,11 +17,7 @@ class RecoverLostBrokersTest extends RecoverFixture {
         Map<Long, String> acked = write("early", 20);
         // The segment's end is then in the metadata, however late its writer's word is.
         keepToObjects();
-        long endedNs = System.nanoTime();
-        // The margin is for the age of a heartbeat.
-        while (Duration.ofNanos(System.nanoTime() - endedNs).minusSeconds(10).toMillis() < lagMillis()) {
-            Thread.sleep(200);
-        }
+        awaitCopyOfTheBrokersLog();
         loseAllButTheBucket();
 
         terminal.succeeds("recover --accept-loss");
@@ -34,12 +26,5 @@ class RecoverLostBrokersTest extends RecoverFixture {
         assertThat(log(0, 20)).isEqualTo(acked);
         assertThat(write("anew", 1)).containsOnlyKeys(20 + Gap.AFTER_RECOVERY);
         assertThat(documents()).hasSize(21);
-    }
-
-    private long lagMillis() {
-        return await(api.status()).nodes().stream()
-                .flatMap(node -> Stream.ofNullable(node.figures().get(Condition.LOG_ARCHIVE_LAG_MILLIS)))
-                .findFirst()
-                .orElse(Long.MAX_VALUE);
     }
 }

@@ -1,0 +1,35 @@
+# Loosened tests, made strict again
+
+A developer, a model, took up the tests that had been changed after they failed, or that no longer ran at the defaults. One showed a bug, [hang-685](bugs/hang-685.md).
+Real processes ran on a machine of 32 cores at a load of 100 to 225, once or twice each.
+
+| Loosened by | Now | What it showed |
+|---|---|---|
+| `9229ee61`: `RecoverFixture` resent any transient failure for 60 s | Single appends are sent once. For the append to 256 shards, see below | No stall and no 500 |
+| The drill's `curl --retry` | Gone | The drill passed. An earlier run ended in the installation, before any `curl`: at a load of 200, a read of the metadata timed out |
+| `a02e59a7`: `bench` creates its index again | It still does, as a client should, but `RunTest` fails if it has to. `FirstAttemptsTest` creates indexes for the first 2 s of eight new clusters | Nothing. The first failure's message was not kept, so its cause is not known |
+| `deccfd5f`, `5cd4a3b8`: the judge of three copies skipped moved segments | It demands every block of those in the packs, and `CopiesTest` shows that it notices. `OtherArchivingSeedsTest` runs every seed at the defaults too, where nothing moves | Nothing |
+| `21403aa6`: half of the disasters had `archive=off` | All 70 run at the defaults, with moves at once, and with it off | Nothing |
+| `00d60679`, `21403aa6`: `RestoreAfterLossTest` and a case of `ClusterRecoveryTest` had it off | They also run at the defaults, with a bucket that refuses the packs and with one that takes them | Nothing |
+| `21403aa6`, `48a87b99`: tests of `recover` had it off, or no fallback | `RecoverManyShardsTest` has a case with no setting, which compares every shard's log. `RecoverFromBucketTest` has one that forces a fallback | Nothing |
+| `0a12d968`: `--no-guard` | Bare switches again. One case of `EndToEndTest` keeps the option, to cover it, and so does `keepToObjects`, which has excluded the way back | Nothing. The outside checker's `runbook-upgrade` lost the option too, and was not run |
+| `13d4f823`: the indexer died only after the split's plan | See below | The old test was wrong |
+| `WriterMemoryTest` excused a refusal | As before | Nothing, also with eight seeds for each of its two cases. Which later change ended the refusal was not found |
+| Cold indexers were slowed 5 times | 5, 10 and 20 times, with five seeds | hang-685 |
+
+## Two that are not as they were
+
+**The append to 256 shards.** With no resend it failed in one of two cases on three crowded cores: "a shard has not acknowledged the request in time". A node that has just started is promised to give that refusal after 1 s.
+So the test now excuses that message alone, for up to 20 attempts. Its later runs needed no resend. `FirstAttemptsTest` sends such a load in simulated time, before and after `recover`, and excuses nothing.
+
+**The split after a death.** The old test demanded that the split wait for the dead indexer. It still fails: the death is noticed first, so the plan leaves that indexer out, and the split ends in 10 s.
+The same order of events is back at two timings, which gave one outcome each. A plan with the dead indexer gets the old checks. One without it must end as planned, and pass the same audit. A third case forces the latter.
+
+## Wrong guesses
+
+- The new cases of `recover` first demanded that it list no positions. It lists all that were on the lost brokers, "as far as the bucket has no copy of them". They now read those positions back.
+- Health gave 400 just after a start. That is the simulator's wiring: its gateways open backends by another copy of the metadata than their own, and real ones do not. `FirstAttemptsTest` waits for that copy.
+
+## Cost
+
+About 390 more seeds, which doubles the time of the seeded runs, and two more clusters of real processes.
