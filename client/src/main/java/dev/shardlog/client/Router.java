@@ -149,7 +149,7 @@ public final class Router {
     /** Gives each shard's next position, once its owner in these epochs, or a later one, has heard it and has sealed every owner before it. */
     public CompletableFuture<Map<Integer, Long>> hold(HoldNames hold, int[] epochs, long deadlineNs) {
         WriterPoll.Question<Long> question = (writer, shards) -> detours.call(
-                        writer, hold, loop.timings().writerLookup())
+                        writer, hold, loop.timings().writerLookup().multipliedBy(WriterPoll.ROUNDS_FROM_AFAR))
                 .thenApply(heard -> heard.shards().entrySet().stream()
                         .filter(owned -> owned.getValue().epoch() >= epochs[owned.getKey()])
                         .collect(toMap(
@@ -160,7 +160,7 @@ public final class Router {
     /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. Gives the largest {@link ReleaseNames.Released#aheadMicros}. */
     public CompletableFuture<Long> release(long version, long deadlineNs) {
         WriterPoll.Question<Long> question = (writer, shards) -> detours.call(
-                        writer, new ReleaseNames(version), loop.timings().writerLookup())
+                        writer, new ReleaseNames(version), loop.timings().writerLookup().multipliedBy(WriterPoll.ROUNDS_FROM_AFAR))
                 .thenApply(released ->
                         released.shards().stream().collect(toMap(shard -> shard, shard -> released.aheadMicros())));
         return new WriterPoll<>(loop, this::routes, allShards(), "the change of names", question)

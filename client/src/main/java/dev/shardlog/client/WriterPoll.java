@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 
 /** Puts a question to the writers of some shards, again and again, until one has answered for each shard. */
 final class WriterPoll<T> {
-    /** For how many rounds a question stays open if it may come over a long link. An answer counts after its round too. */
+    /** For how many rounds a question stays open if the link may be long, or the writer slow. An answer counts after its round too. */
     static final int ROUNDS_FROM_AFAR = 4;
 
     private static final Duration PAUSE = Duration.ofMillis(10);
