@@ -160,7 +160,9 @@ public final class Router {
     /** Completes once each shard's owner knows this version of the metadata, and the drops that are due by it are durable. Gives the largest {@link ReleaseNames.Released#aheadMicros}. */
     public CompletableFuture<Long> release(long version, long deadlineNs) {
         WriterPoll.Question<Long> question = (writer, shards) -> detours.call(
-                        writer, new ReleaseNames(version), loop.timings().writerLookup().multipliedBy(WriterPoll.ROUNDS_FROM_AFAR))
+                        writer,
+                        new ReleaseNames(version),
+                        loop.timings().writerLookup().multipliedBy(WriterPoll.ROUNDS_FROM_AFAR))
                 .thenApply(released ->
                         released.shards().stream().collect(toMap(shard -> shard, shard -> released.aheadMicros())));
         return new WriterPoll<>(loop, this::routes, allShards(), "the change of names", question)

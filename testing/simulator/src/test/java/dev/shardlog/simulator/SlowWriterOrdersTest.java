@@ -9,13 +9,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowWriterOrdersTest {
-  @ParameterizedTest
-  @ValueSource(classes = {HoldNames.class, ReleaseNames.class})
-  void aDeletionCountsTheAnswersThatComeAfterTheirRound(Class<?> slow) {
-    JobScene scene = new JobScene(1, Duration.ofHours(1));
-    scene.ask("PUT /orders/_doc/1", "{}");
-    scene.world.wires().setExtraDelay(message -> Duration.ofMillis(message.answer() && slow.isInstance(message.request()) ? 700 : 0));
+    @ParameterizedTest
+    @ValueSource(classes = {HoldNames.class, ReleaseNames.class})
+    void aDeletionCountsTheAnswersThatComeAfterTheirRound(Class<?> slow) {
+        JobScene scene = new JobScene(1, Duration.ofHours(1));
+        scene.ask("PUT /orders/_doc/1", "{}");
+        scene.world
+                .wires()
+                .setExtraDelay(
+                        message -> Duration.ofMillis(message.answer() && slow.isInstance(message.request()) ? 700 : 0));
 
-    assertThat(scene.tryTo("DELETE /orders", "").status()).isEqualTo(200);
-  }
+        assertThat(scene.tryTo("DELETE /orders", "").status()).isEqualTo(200);
+    }
 }
