@@ -44,6 +44,6 @@ and stood still for a tenth of the time, in pauses of 12 ms on average. A sevent
 ## What it does not protect
 
 - A partition needs writes in five different seconds before it has a usual load, and in twelve after a heavy load. A flood that begins sooner, or on an idle partition, counts as usual, and meets only the windows.
-- A partition whose usual load is over about 8,000 retail writes a second has no such limit. With it, and before stalls were recognised, `storefront-half.json` was paced about ten times as often as before, and its writes waited 12 s and more.
+- A partition whose usual load is over about 8,000 retail writes a second first takes 8 s of that load on top, so its prices fall seconds behind at the start of a flood. With no such credit, and before stalls were recognised, `storefront-half.json` was paced about ten times as often as before, and its writes waited 12 s and more.
   Other changes and a busier host came at the same time, so that the limit caused this is not shown. But a peak must never depend on it.
 - While the limit holds, a copy that is slower but within 0.5 s of the other sets the pace.

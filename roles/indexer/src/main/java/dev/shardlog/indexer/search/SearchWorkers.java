@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The workers that run searches. Each token has a queue, and the queues share the workers' time evenly.
  *
  * <p>A search cannot be interrupted, so sharing is not enough to keep others quick. There are also background workers, whose
- * threads give way to all others. Only those run a token that is overloaded or costly. Indexing that is behind slows the feeds, not the searches.
+ * threads give way to all others. Only those run a token that is overloaded or costly. But on full cores they hardly run, which would
+ * keep it overloaded. So one that is served less than usual may have half of the ordinary workers. Indexing that is behind slows the feeds, not the searches.
  */
 public final class SearchWorkers {
     private static final int MAX_QUEUED_PER_WORKER = 256;
@@ -70,6 +71,8 @@ public final class SearchWorkers {
             idleInBackground.add(loop.backgroundWorker("search-" + worker));
         }
         loop.every(FADE_PERIOD, () -> {
+            queues.values()
+                    .forEach(queue -> queue.countServed(queue.load(isCold()).standing()));
             queues.values().removeIf(SearchQueue::fade);
             queues.values().forEach(queue -> queue.compareWith(queues.values()));
             dispatch();
@@ -170,7 +173,7 @@ public final class SearchWorkers {
         if (queue.waiting.isEmpty() || (queue.costly && queue.running >= Math.max(1, count / 8))) {
             return null;
         }
-        if (!yields && !idle.isEmpty()) {
+        if (yields ? !queue.costly && queue.isStarved() && idle.size() > count / 2 : !idle.isEmpty()) {
             return idle;
         }
         return !idleInBackground.isEmpty() && (yields || hasWaited(queue, OVERFLOW_WAIT)) ? idleInBackground : null;

@@ -65,6 +65,37 @@ class SearchWorkersTest {
         assertThat(taken).hasSize(8).containsOnly("backgroundWorker");
     }
 
+    @Test
+    void aUsualLoadIsServedAgainThoughFeedsLeaveTheBackgroundNoCpu() {
+        AtomicInteger searchMillis = new AtomicInteger(5);
+        Worker ordinary = new Worker() {
+            @Override
+            public <T> CompletableFuture<T> run(Callable<T> task) {
+                return node.sleep(Duration.ofMillis(searchMillis.get()))
+                        .thenCompose(slept -> node.worker("search").run(task));
+            }
+        };
+        Loop loop = (Loop) Proxy.newProxyInstance(
+                Loop.class.getClassLoader(),
+                new Class<?>[] {Loop.class},
+                (proxy, method, arguments) -> switch (method.getName()) {
+                    case "worker" -> ordinary;
+                    case "backgroundWorker" -> stuckWorker(() -> {});
+                    default -> method.invoke(node, arguments);
+                });
+        Worker shop = new SearchWorkers(loop, 4).of("shop");
+        node.every(Duration.ofMillis(10), () -> node.after(shop.run(ran::incrementAndGet), () -> {}));
+        world.runFor(Duration.ofSeconds(5));
+        searchMillis.set(500);
+        world.runFor(Duration.ofSeconds(3));
+        searchMillis.set(5);
+        world.runFor(Duration.ofSeconds(5));
+
+        ran.set(0);
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(ran).hasValueGreaterThan(450);
+    }
+
     private static Worker stuckWorker(Runnable onTask) {
         return new Worker() {
             @Override
