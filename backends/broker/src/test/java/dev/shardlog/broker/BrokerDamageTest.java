@@ -10,7 +10,6 @@ import dev.shardlog.broker.store.OffsetSet;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Disk;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.StorageFault;
 import dev.shardlog.testkit.TestAppender;
@@ -451,7 +450,6 @@ class BrokerDamageTest {
 
     /** The file's id unmasks its blocks, and is taken only from these three places. */
     @Test
-    @KnownBug(id = "loss-671", failsWith = "the sound blocks are found")
     void blocksOutliveTheirFilesNameHeaderAndFirstFrame() {
         TestAppender writer = writtenWithoutC();
         scene.client("W").kill();

@@ -55,11 +55,20 @@ final class BlockMask {
      * bytes. It is a cheap test for a search: only {@link #parse} checks the checksum.
      */
     static int claimedSize(byte[] stored, int at, long mask, int room) {
-        if ((Bytes.getInt(stored, at + SECOND_WORD_AT) ^ (int) mask) >>> Byte.SIZE != FIRST_THREE_BYTES) {
+        if (markAt(stored, at) != mark(mask)) {
             return 0;
         }
         int size = Bytes.getInt(stored, at + SIZE_AT);
         return size >= Block.HEADER_BYTES && size <= Math.min(room, Block.MAX_BYTES) ? size : 0;
+    }
+
+    /** The three bytes that all blocks with this mask share. */
+    static int mark(long mask) {
+        return ((int) mask >>> Byte.SIZE) ^ FIRST_THREE_BYTES;
+    }
+
+    static int markAt(byte[] stored, int at) {
+        return Bytes.getInt(stored, at + SECOND_WORD_AT) >>> Byte.SIZE;
     }
 
     private static void flip(byte[] bytes, int at, long mask) {

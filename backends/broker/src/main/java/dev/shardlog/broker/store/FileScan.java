@@ -5,8 +5,11 @@ import dev.shardlog.loglet.DamagedBlock;
 import dev.shardlog.runtime.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds every sound block in a file, without its index and whatever has happened to the bytes around. A block says what
@@ -31,7 +34,11 @@ final class FileScan {
     private final long id;
     private final List<Extent> extents = new ArrayList<>();
     private final ExtentBuilder builder;
+    private final Set<Long> idsInFolder;
     private long[] masks;
+
+    /** Once there are many masks, the {@link BlockMask#mark}s of them all. */
+    private @Nullable BitSet marks;
 
     /** Whether the file may be another than its name says. */
     private boolean isUnidentified;
@@ -57,7 +64,9 @@ final class FileScan {
 
     private boolean hasGap;
 
-    FileScan(PageReader in, long id) {
+    /** @param idsInFolder tried as masks if the file has lost both its header and its first frame, since it may have lost its name too */
+    FileScan(PageReader in, long id, Set<Long> idsInFolder) {
+        this.idsInFolder = idsInFolder;
         this.in = in;
         this.id = id;
         this.idInHeader = id;
@@ -78,6 +87,9 @@ final class FileScan {
             if (frame != null && isUnidentified && page == FileFrames.FIRST_AT) {
                 idInFrames = frame.fileId();
                 accept(idInFrames);
+            } else if (mayBeUnmasked && isUnidentified && page == FileFrames.FIRST_AT) {
+                accept(idsInFolder.stream().mapToLong(Long::longValue).sorted().toArray());
+                marks = LongStream.of(masks).mapToInt(BlockMask::mark).collect(BitSet::new, BitSet::set, BitSet::or);
             }
             if (frame != null && LongStream.of(id, idInHeader, idInFrames).anyMatch(own -> own == frame.fileId())) {
                 provedStart = page + FileFrames.HEADER_BYTES;
@@ -142,8 +154,8 @@ final class FileScan {
         page = FileFrames.FIRST_AT;
     }
 
-    private void accept(long mask) {
-        masks = LongStream.concat(LongStream.of(masks), LongStream.of(mask))
+    private void accept(long... more) {
+        masks = LongStream.concat(LongStream.of(masks), LongStream.of(more))
                 .filter(each -> each != BlockMask.NONE)
                 .distinct()
                 .toArray();
@@ -204,6 +216,9 @@ final class FileScan {
     }
 
     private boolean mayBegin(byte[] window, int inWindow, int room) {
+        if (marks != null && !marks.get(BlockMask.markAt(window, inWindow))) {
+            return false;
+        }
         for (long mask : masks) {
             if (BlockMask.claimedSize(window, inWindow, mask, room) > 0) {
                 return true;

@@ -53,7 +53,7 @@ final class Salvager {
         busy = true;
         file.pins++;
         file.state = DataFile.State.SUSPECT;
-        FileScan scan = new FileScan(in, file.id);
+        FileScan scan = new FileScan(in, file.id, Set.copyOf(catalog.files().keySet()));
         Set<Long> growing = Set.copyOf(catalog.beingWritten());
         loop.when(
                 run(scan, DataFile.nameOf(file.id)),

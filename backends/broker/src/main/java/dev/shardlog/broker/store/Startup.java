@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,10 @@ final class Startup {
     private final PageReader in;
     private final PageWriter out;
 
-    private Startup(Disk disk, int ioBytes) {
+    private final Set<Long> ids;
+
+    private Startup(Disk disk, int ioBytes, Set<Long> ids) {
+        this.ids = ids;
         this.disk = disk;
         this.in = new PageReader(ioBytes);
         this.out = new PageWriter(ioBytes);
@@ -39,10 +44,19 @@ final class Startup {
                         .mapToObj(worker -> {
                             List<String> share = names.subList(
                                     worker * names.size() / WORKERS, (worker + 1) * names.size() / WORKERS);
-                            return loop.worker("startup-" + worker).run(() -> new Startup(disk, ioBytes).load(share));
+                            return loop.worker("startup-" + worker)
+                                    .run(() -> new Startup(disk, ioBytes, idsIn(names)).load(share));
                         })
                         .toList()))
                 .thenApply(shares -> shares.stream().flatMap(List::stream).toList());
+    }
+
+    private static Set<Long> idsIn(List<String> names) {
+        return names.stream()
+                .map(DataFile.NAME::matcher)
+                .filter(Matcher::matches)
+                .map(parts -> HexFormat.fromHexDigitsToLong(parts.group(1)))
+                .collect(Collectors.toSet());
     }
 
     private List<Found> load(List<String> names) throws IOException {
@@ -89,7 +103,7 @@ final class Startup {
     private Found scan(Disk.File file, long id) throws IOException {
         // After a crash of the process alone, blocks can be read that are not on the disk yet.
         file.sync();
-        FileScan scan = new FileScan(in, id);
+        FileScan scan = new FileScan(in, id, ids);
         scan.step(file, Integer.MAX_VALUE);
         FileIndex index = scan.index();
         if (scan.verdict() != FileScan.Verdict.SOUND) {
