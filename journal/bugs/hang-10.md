@@ -47,5 +47,8 @@ The watermark has a new version for this; the old one is still read.
 An unreadable object of a dead service's last 10 s still holds the seal. It may have been confirmed while the metadata's members did not hear, and then nothing else that survives differs. Health names the way out: restore the object, or delete it.
 After a deletion the witnesses still hold the shard if they know of a later position. `DamageTest.anUnreadableObjectThatAWindowHasReplacedHoldsUpNoSeal` fails without the fix, and `aLostObjectHoldsUpASealIfItWasOnItsWayWhenTheWatermarkPassedIt` guards it.
 
+**The bundled store** stopped for an unlisted file with a flipped bit in its header. Files now have the header twice (format 2; format 1 is still read), which costs a header's bytes for each.
+`LastCopyTest.oneDamagedHeaderOfAnUnacknowledgedPutStopsNothingAfterAPowerLoss` shows it. A lost first sector still takes both, and the store must then wait, as in the table above.
+
 **Tests of the brokers.** In `BrokerDamageTest`, `damageThatHasTakenNoBlockDoesNotMakeAHoleALoss` shows the fix. `damageToTheOnlyCopyOfAnUnconfirmedBlockDoesNotHoldATakeover` is the first run above;
 `aDamagedCopyBesideAnOldDiskHoldsATakeoverAndNamesTheWayOut` is the second.

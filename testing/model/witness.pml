@@ -58,7 +58,7 @@ proctype Witness(byte me) {
     od
 }
 
-/* WitnessPoll. */
+/* WitnessPoll. What it has found may be any part of what was sent, so this covers a tail that UnreleasedTails accepts too. */
 active proctype Takeover() {
     byte found, faulty, powerFails;
     atomic {

@@ -6,17 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.StoredTails;
 import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.log.Segment;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The block at position 1 is damaged on the only broker that still has it. Only the witnesses can tell whether it was released. */
+/** The block at position 1 is damaged in its only remaining copy. Only the witnesses can tell whether it was released. */
 class UnreleasedTailTest {
     private final Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 1, 0, Duration.ofHours(1)), BROKERS);
     private final SimCluster cluster = scene.cluster;
@@ -68,6 +73,43 @@ class UnreleasedTailTest {
         unheard.lift();
         assertThat(scene.call(0).await().position()).isEqualTo(1);
         assertThat(scene.verify()).isEqualTo(2);
+    }
+
+    @Test
+    void anUnreadableObjectWhoseWriteWasReleasedHoldsIt() {
+        assertOpensUnlessReleased(true);
+    }
+
+    @Test
+    @KnownBug(id = "hang-10", failsWith = "whether the shard opens")
+    void anUnreadableObjectWhoseWriteWasNeverReleasedDoesNotHoldIt() {
+        assertOpensUnlessReleased(false);
+    }
+
+    private void assertOpensUnlessReleased(boolean isReleased) {
+        missed.lift();
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(OBJECTS, false)));
+        scene.switchTo(OBJECTS);
+        scene.runMillis(2000);
+        scene.world.wires().drop(message -> message.request() instanceof StoredTails.Vouch);
+        if (!isReleased) {
+            missed = scene.world.wires().drop(scene.between(scene.owner(0), "object-log", true));
+        }
+        Map<String, byte[]> objects = cluster.bucket().objects();
+        Set<String> before = Set.copyOf(objects.keySet());
+        Predicate<String> isNew = key -> key.contains("/o-") && !before.contains(key);
+        var sent = scene.call(0).sendTo(scene.owner(0));
+        scene.until(
+                "the upload",
+                () -> isReleased ? sent.isDone() : objects.keySet().stream().anyMatch(isNew));
+        cluster.names().forEach(name -> cluster.node(name).kill());
+        missed.lift();
+        scene.runMillis(1000);
+        objects.replaceAll((key, bytes) -> isNew.test(key) ? new byte[bytes.length] : bytes);
+        cluster.names().forEach(cluster::reboot);
+
+        scene.runMillis(15_000);
+        assertThat(scene.shard(0).isOpen()).as("whether the shard opens").isEqualTo(!isReleased);
     }
 
     @Test
