@@ -72,7 +72,7 @@ final class Balancer {
                                 .getOrDefault(Condition.FIT, 0L)
                         == 1,
                 new TakeoverOutlook(state, node -> conditions.getOrDefault(node, Condition.STARTING), readsBucket)
-                        ::isGood);
+                        ::isQuick);
         List<MemberCommand.Assign.Move> due = paced(state, moves);
         return due.isEmpty() ? Optional.empty() : Optional.of(new MemberCommand.Assign(due));
     }

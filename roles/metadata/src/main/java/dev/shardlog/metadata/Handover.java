@@ -108,15 +108,15 @@ final class Handover {
         }
         Map<String, Integer> counts = new HashMap<>();
         state.shards().forEach(shard -> counts.merge(shard.owner(), 1, Integer::sum));
-        Comparator<Writer> best = Comparator.comparing((Writer heir) -> !heir.trusted())
-                .thenComparing(heir -> counts.getOrDefault(heir.name(), 0));
         List<Move> moves = new ArrayList<>();
         for (Shard shard : state.shards()) {
             Writer owner = troubled.get(shard.owner());
             if (owner != null) {
                 writers.stream()
                         .filter(heirsOf(shard, owner, isStuck.test(shard)))
-                        .min(best)
+                        .min(Comparator.comparing((Writer heir) -> !heir.trusted())
+ .thenComparing(heir -> outlook.holdersMissed(shard, heir.name()))
+                .thenComparing(heir -> counts.getOrDefault(heir.name(), 0)))
                         .ifPresent(heir -> {
                             counts.merge(heir.name(), 1, Integer::sum);
                             moves.add(new Move(shard.number(), shard.chain().epoch(), heir.name()));

@@ -70,7 +70,6 @@ class SlowNodesTest {
     }
 
     @Test
-    @KnownBug(id = "hang-13", failsWith = "the longest wait in the cut")
     void aCutZoneHoldsUpNoWriteForTwoSeconds() {
         inThreeZones().forEach(SlowNodesTest::assertWritesGoOnInACut);
     }

@@ -36,8 +36,8 @@ public final class BucketFreeze {
         return store.listAll(Keys.log(incarnation), "").thenCompose(items -> {
             NavigableSet<Long> listed = new TreeSet<>();
             items.forEach(item -> Keys.parseSequence(item.key()).ifPresent(listed::add));
-            return GapSearch.run(
-                            Watermark.decode(registry.note(incarnation)),
+            Watermark watermark = Watermark.decode(registry.note(incarnation));
+            return GapSearch.run(watermark, watermark.searchFrom(),
                             listed,
                             sequence -> store.get(Keys.shared(incarnation, sequence), 0, 1)
                                     .thenApply(Optional::isPresent))

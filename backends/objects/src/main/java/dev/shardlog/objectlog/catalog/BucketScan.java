@@ -72,6 +72,7 @@ public final class BucketScan {
     private @Nullable Watermark copied;
 
     private @Nullable CompletableFuture<?> recovery;
+    private boolean servesTakeover;
     private long usedAtNs;
 
     public BucketScan(ServiceContext context, BucketQueue store, Fences fences, long incarnation) {
@@ -84,7 +85,7 @@ public final class BucketScan {
         this.catalog = new ObjectIndex(incarnation);
         this.watermark = new WatermarkRecord(registry, catalog);
         this.refreshing = new SharedChore(loop, () -> list().thenCompose(this::load));
-        this.searching = new SharedChore(loop, () -> scan(watermark.get(), Done.now(), this::loadTable));
+        this.searching = new SharedChore(loop, () -> scan(watermark.get(), watermark.get().searchFrom(), Done.now(), this::loadTable));
         this.rereading = new SharedChore(loop, () -> loadTables(List.copyOf(unreadable.keySet())));
     }
 
@@ -98,6 +99,11 @@ public final class BucketScan {
 
     boolean isIdleFor(Duration period) {
         return refreshing.isIdle() && searching.isIdle() && loop.hasElapsed(usedAtNs, period);
+    }
+
+    /** Whether the incarnation has only just been fenced, so that writes are waiting for reads of its objects. */
+    public boolean servesTakeover() {
+        return servesTakeover;
     }
 
     /** Adds every readable object that a listing shows. */
@@ -142,6 +148,7 @@ public final class BucketScan {
         // What comes after the last known object is beyond the new watermark, and what was deleted was not needed.
         return scan(
                         old,
+                        old.searchFrom(),
                         Done.now(),
                         sequence -> sequence > stored || catalog.hasDeleted(sequence)
                                 ? completedFuture(false)
@@ -166,6 +173,10 @@ public final class BucketScan {
 
     /** Fences the incarnation and finds its objects, once for all its segments. */
     private CompletableFuture<?> recovered() {
+        if (recovery == null) {
+            servesTakeover = true;
+            loop.schedule(loop.timings().unwritable(), () -> servesTakeover = false);
+        }
         if (recovery == null || recovery.isCompletedExceptionally()) {
             CompletableFuture<Done> fenced = fences.raise(catalog.incarnation());
             recovery = recover(fenced)
@@ -256,7 +267,7 @@ public final class BucketScan {
     /** It starts again if its watermark was not the latest, since cleanup may have made gaps above that one. */
     private CompletableFuture<Done> recover(CompletableFuture<Done> fenced) {
         Watermark from = watermark.get();
-        return scan(from, fenced, this::existedAfterFence)
+        return scan(from, from.sealFrom(), fenced, this::existedAfterFence)
                 .thenCompose(unlisted -> registry.sync())
                 .thenCompose(done -> watermark.get().sequence() == from.sequence() ? Done.now() : recover(fenced));
     }
@@ -266,7 +277,7 @@ public final class BucketScan {
      * never change, so it lists and loads them meanwhile. Only the answer that one is absent has to come later.
      */
     private CompletableFuture<NavigableSet<Long>> scan(
-            Watermark from, CompletableFuture<Done> fenced, LongFunction<CompletableFuture<Boolean>> exists) {
+            Watermark from, long lowest, CompletableFuture<Done> fenced, LongFunction<CompletableFuture<Boolean>> exists) {
         return list().thenCompose(listed -> {
             CompletableFuture<?> loaded = load(listed)
                     .thenCompose(done -> fenced)
@@ -274,7 +285,7 @@ public final class BucketScan {
                     .thenCompose(done -> loadTables(listed.sequences().tailSet(from.searchFrom()).stream()
                             .filter(sequence -> !catalog.knows(sequence) && !unreadable.containsKey(sequence))
                             .toList()));
-            return fenced.thenCompose(done -> GapSearch.run(from, listed.sequences(), exists))
+            return fenced.thenCompose(done -> GapSearch.run(from, lowest, listed.sequences(), exists))
                     .thenCombine(loaded, (unlisted, done) -> unlisted);
         });
     }

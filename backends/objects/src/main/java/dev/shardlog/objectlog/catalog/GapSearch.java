@@ -24,11 +24,11 @@ final class GapSearch {
         this.exists = exists;
     }
 
-    /** Gives the sequences that exist and are not listed. */
+    /** Gives the sequences that exist and are not listed, from {@code lowest} on. */
     static CompletableFuture<NavigableSet<Long>> run(
-            Watermark watermark, NavigableSet<Long> listed, LongFunction<CompletableFuture<Boolean>> exists) {
+            Watermark watermark, long lowest, NavigableSet<Long> listed, LongFunction<CompletableFuture<Boolean>> exists) {
         GapSearch search = new GapSearch(listed, exists);
-        List<Long> first = search.unasked(watermark.searchFrom(), watermark.sequence() + STRIDE - 1);
+        List<Long> first = search.unasked(lowest, watermark.sequence() + STRIDE - 1);
         first.addAll(search.unaskedAfter(listed.tailSet(watermark.sequence(), true)));
         return search.ask(first);
     }

@@ -71,6 +71,11 @@ public record Watermark(long sequence, long settled, List<Span> spans) {
         return Math.max(settled, searchFrom());
     }
 
+    /** A sealer asks for no unlisted object below this sequence, unless it then lacks a block that the spans name. */
+    long sealFrom() {
+        return Math.min(sequence, accountsBelow());
+    }
+
     /** The end of the prefix that has no gap, in the spans of a segment that are here or have been found. */
     long tail(SegmentId segment, Stream<Span> found) {
         return prefixOf(Stream.concat(spansOf(segment), found));

@@ -100,7 +100,7 @@ public final class Cleaner {
         List<CompletableFuture<Done>> deletes = new ArrayList<>();
         for (BucketScan survey : surveys.all()) {
             survey.catalog().prune(context.registry(), loop.nowNs());
-            if (context.standsByFor(survey.catalog().incarnation())) {
+            if (context.standsByFor(survey.catalog().incarnation()) || survey.servesTakeover()) {
                 continue;
             }
             CompletableFuture<Done> released = survey.catalog().takeNewWindows()

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** One queue of requests to the bucket. It runs a bounded number at once, and tries each a few times. */
 public final class BucketQueue implements Bucket {
     private static final int ATTEMPTS = 4;
+    /** Each request is signed on the loop. Hundreds in one go would hold up appends and heartbeats. */
+    private static final int STARTS_PER_TURN = 4;
+
     private static final int KEYS_PER_DELETE = 1000;
     private static final Duration PAUSE = Duration.ofMillis(20);
 
@@ -28,6 +31,7 @@ public final class BucketQueue implements Bucket {
     private final @Nullable Duration patience;
     private final Deque<Runnable> queued = new ArrayDeque<>();
     private int running;
+    private int startedInTurn;
 
     /** The callers bound what is queued. */
     public BucketQueue(Loop loop, Bucket bucket, int width) {
@@ -123,9 +127,17 @@ public final class BucketQueue implements Bucket {
     }
 
     private void startQueued() {
-        while (running < width && !queued.isEmpty()) {
+        while (running < width && startedInTurn < STARTS_PER_TURN && !queued.isEmpty()) {
+            if (startedInTurn++ == 0) {
+                loop.execute(this::nextTurn);
+            }
             running++;
             queued.remove().run();
         }
+    }
+
+    private void nextTurn() {
+        startedInTurn = 0;
+        startQueued();
     }
 }

@@ -27,6 +27,15 @@ public record TakeoverOutlook(
         return hasMemory(heir) && shard.chain().unended().stream().allMatch(segment -> canSeal(segment, missed));
     }
 
+    /** Whether it is good, and needs no fence against an object-log service that is up. That would end its other segments too. */
+    public boolean isQuick(Shard shard, String heir) {
+        List<String> missed = conditions.apply(heir).reach().missed();
+        return isGood(shard, heir)
+                && shard.chain().unended().stream()
+                        .filter(segment -> state.backend(segment.backend()).servedBy() == Role.OBJECT_LOG)
+                        .noneMatch(segment -> missed.stream().anyMatch(segment.placement()::names));
+    }
+
     public boolean hasMemory(String writer) {
         return !conditions.apply(writer).figures().containsKey(Condition.TABLES_FULL);
     }
