@@ -1,6 +1,6 @@
 # hang-13: waits pass their promise
 
-**Open** for [a cut between busy nodes](#what-is-open). The cold node's wait below is not explained, and the rest is fixed. Found by the tester (a model) that read the project's own records: [waits under faults](../waits-under-faults.md) and [a reading of failover](../readings/failover.md).
+**Open** for one case of [a cut between busy nodes](#a-cut-between-busy-nodes), which takes 2.1 s. The cold node's wait below is not explained, and the rest is fixed. Found by the tester (a model) that read the project's own records: [waits under faults](../waits-under-faults.md) and [a reading of failover](../readings/failover.md).
 
 | Fault | Longest wait seen | Cause and fix |
 |---|---|---|
@@ -63,9 +63,9 @@ One fix was built and dropped: count the heir's empty trial once every service h
 But with two services, and a bucket that refused only data, the shard changed writers four times in a minute: a service is ready again once its one-byte probe is stored.
 The leader now asks both for an empty trial (`DryAppend`), and moves the shard if only the owner's fails. `aBucketThatTakesNoDataMovesNoShardToSuchAnHeir` has the cases in which it must not.
 
-## What is open
+## A cut between busy nodes
 
-The simulator shows the long waits once work takes time. Six shards lie in three zones, with S3's latency, and one zone is cut off. Each cell has two seeds' longest waits, in ms.
+Before the fixes below, the simulator showed the long waits once work takes time. Six shards lie in three zones, with S3's latency, and one zone is cut off. Each cell has two seeds' longest waits, in ms.
 
 | Work costs, as a multiple of the usual | The busiest node, on objects | On objects, with no cut | On objects | On brokers |
 |---|---|---|---|---|
@@ -74,13 +74,21 @@ The simulator shows the long waits once work takes time. Six shards lie in three
 | 50 | 62% | 301, 255 | 2,548, 2,504 | 780, 817 |
 | 80 | 96% | 487, 459 | 5,452, 4,277 | 910, 902 |
 
-Searches with `max_staleness=0` get 503 meanwhile, and again for a moment 3 s after the cut heals. So they do if only the link between two zones is cut.
+Searches with `max_staleness=0` got 503 meanwhile, and again for a moment 3 s after the cut healed. So they did if only the link between two zones was cut.
 
-**Cause,** from one trace. The takeover of a segment whose service is gone sends about 100 GETs at once. That holds the loop of a service for a second, so its other shards wait too, and a seventh node was judged down. The burst came four times.
-Whether the 5.5 s on real machines had this cause is not known. The refusals after the cut heals were not traced; shards that return to their writer are the likely cause.
+| Cause | Fix | Test in `SlowNodesTest` |
+|---|---|---|
+| To seal for a service that is gone, its heir asked for the 128 objects below the watermark, most of them deleted | It starts where the watermark's spans stop accounting for them. It still searches further if it then lacks a block | `aCutZoneHoldsUpNoWriteForTwoSeconds` |
+| It sent those GETs in one turn of its loop. So it fell silent, and the next service began the same search | `BucketQueue` starts four requests in a turn | The same |
+| Cleanup made the same search while the takeover read | It leaves an incarnation alone for 3 s after its fence | None of its own; seed 4 fell from 2.2 s to 1.7 |
+| A handover, or the balancer, gave a shard to a writer that could not reach its service. That cost a fence, and 2.8 s | Both avoid such a writer. If the leader learns of it too late, the takeover moves on at once | `aCutLinkBetweenZonesHoldsUpNoWriteForTwoSeconds` |
+| A search with `max_staleness` gave up at once if a shard was changing writers, even for balance | `Staleness` asks again, for up to 2 s | `freshSearchesGoOnFromTwoSecondsAfterALinkBetweenZonesIsCut` |
+
+**Cost.** A search that must be refused for a shard with no writer gets its 503 up to 2 s later. A writer that misses one service gets none of that service's shards for balance.
+
+**What is left.** At 50 times the usual costs, eight seeds of a cut zone give 0.9 to 1.7 s, but for seed 6, which gives 2.1 s (`aCutZoneWhoseHeirIsBusiestHoldsUpNoWriteForTwoSeconds`).
+There the service that seals also gets most of the lost zone's shards, and its loop is full. It still needs 32 GETs to show that no later object exists, and about 40 to load and read the rest.
+Preferring the right heir alone did not mend the cut link, since a writer's report of whom it misses can arrive after the handover.
 
 **Not reproduced.** Ordinary searches that fail for 15 to 30 s around a zone's loss. In about 70 cuts, pauses and kills none failed, but on a node in its first second after a restart.
-
-**The fix to try.** Send those reads a few at a time, behind appends and heartbeats, and let a repeated request join the search that is under way.
-
-**Tests.** `aCutZoneHoldsUpNoWriteForTwoSeconds` and `freshSearchesGoOnFromTwoSecondsAfterALinkBetweenZonesIsCut` in `SlowNodesTest`. Of five seeds, they fail in five and four. At the usual costs both pass in all.
+Whether the 5.5 s on real machines had these causes is not known.

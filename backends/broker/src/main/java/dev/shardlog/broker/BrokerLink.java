@@ -133,12 +133,17 @@ final class BrokerLink {
 
     /** A broker that only lags the other two costs nothing, so it has more time. */
     private void checkSilence() {
-        Delivery oldest = awaited.peek();
-        if (oldest != null && !oldest.parcel.marks().isEmpty()) {
-            if (peers.loop().hasBeenAwake(Math.max(oldest.queuedAwakeNs, answeredAwakeNs), timings.brokerSilence())) {
-                listener.silent(oldest.queuedNs);
-            }
+        if (hasBeenSilentFor(timings.brokerSilence())) {
+            listener.silent(awaited.element().queuedNs);
         }
+    }
+
+    /** Whether writes have waited so long for this broker, and it has answered nothing meanwhile. */
+    boolean hasBeenSilentFor(Duration silence) {
+        Delivery oldest = awaited.peek();
+        return oldest != null
+                && !oldest.parcel.marks().isEmpty()
+                && peers.loop().hasBeenAwake(Math.max(oldest.queuedAwakeNs, answeredAwakeNs), silence);
     }
 
     /**

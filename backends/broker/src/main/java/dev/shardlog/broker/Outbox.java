@@ -56,8 +56,10 @@ final class Outbox {
             @Override
             public void silent(long sinceNs) {
                 // When none answers, the fault is this node's or the whole backend's, and other brokers are no better.
+                // Nor is one that answered an earlier write last, and now keeps these waiting too.
+                Duration alike = peers.loop().timings().brokerSilence().dividedBy(2);
                 if (links.values().stream()
-                        .filter(link -> link.answeredNs() > sinceNs)
+                        .filter(link -> link.answeredNs() > sinceNs && !link.hasBeenSilentFor(alike))
                         .anyMatch(link -> !link.equals(links.get(holder)))) {
                     suspects.add(holder, Failure.unknown("writes wait for it"));
                 }

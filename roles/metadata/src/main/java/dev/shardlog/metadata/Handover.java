@@ -35,6 +35,7 @@ import java.util.stream.Collectors;
  * <tr><td>reaches no backend to write to, or not one that its takeover needs</td><td>the same</td></tr>
  * <tr><td>has fallen back, because it alone does not reach the shard's target</td><td>{@link Timings#patientSilence}</td></tr>
  * <tr><td>reaches a backend that confirms only the others' writes</td><td>it reports the shard as unwritable</td></tr>
+ * <tr><td>is in its takeover, and misses the object-log service that holds it, while the heir misses nobody</td><td>{@link Timings#linkSilence}</td></tr>
  * <tr><td>is stuck in its takeover, and cannot append where the heir can</td><td>{@link Timings#patientSilence}</td></tr>
  * <tr><td>is stuck in its takeover, and misses more of its holders than the heir</td><td>{@link Timings#patientSilence}</td></tr>
  * <tr><td>is stuck in its takeover, and has no memory left while the heir has</td><td>the same</td></tr>
@@ -115,8 +116,8 @@ final class Handover {
                 writers.stream()
                         .filter(heirsOf(shard, owner, isStuck.test(shard)))
                         .min(Comparator.comparing((Writer heir) -> !heir.trusted())
- .thenComparing(heir -> outlook.holdersMissed(shard, heir.name()))
-                .thenComparing(heir -> counts.getOrDefault(heir.name(), 0)))
+                                .thenComparingLong(heir -> outlook.holdersMissed(shard, heir.name()))
+                                .thenComparing(heir -> counts.getOrDefault(heir.name(), 0)))
                         .ifPresent(heir -> {
                             counts.merge(heir.name(), 1, Integer::sum);
                             moves.add(new Move(shard.number(), shard.chain().epoch(), heir.name()));
@@ -155,6 +156,11 @@ final class Handover {
                                 && outlook.hasMemory(heir.name())
                                 && outlook.holdersMissed(shard, heir.name())
                                         < outlook.holdersMissed(shard, owner.name()))
+                        || (!shard.isOpen()
+                                && heir.trusted()
+                                && outlook.hasMemory(heir.name())
+                                && outlook.needsFence(shard, owner.name())
+                                && heir.condition().reach().missed().isEmpty())
                         || (isStranded
                                 && needed.stream()
                                         .anyMatch(backend -> outreaches(heir, owner, backend, timings.linkSilence())))

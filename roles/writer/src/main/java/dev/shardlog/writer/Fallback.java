@@ -253,11 +253,9 @@ final class Fallback {
     private Duration slowWaitOn(String backend) {
         long leastNs = timings.slowAppend().toNanos();
         long excessNs = usualWaitsNs.getOrDefault(backend, 0L) - leastNs / ORDINARY_DIVISOR;
-        return Duration.ofNanos(Math.min(
-                leastNs
-                        + EXCESS_FACTOR * Math.max(0, excessNs)
-                        + allowanceFor(backend).toNanos(),
-                timings.backendSilence().toNanos()));
+        long extraNs = Math.max(EXCESS_FACTOR * excessNs, allowanceFor(backend).toNanos());
+        return Duration.ofNanos(
+                Math.min(leastNs + extraNs, timings.backendSilence().toNanos()));
     }
 
     private Suspicion suspicionOf(String distrusted) {

@@ -86,8 +86,10 @@ final class Jitter {
     }
 
     private void recount() {
+        // A backend that does die must still be left before its writes are refused.
+        long mostNs = loop.timings().backendSilence().toNanos() / 2;
         allowance = hiccups.stream()
-                .map(knock -> Duration.ofNanos(2 * (knock.tookNs() - ordinaryNs())))
+                .map(knock -> Duration.ofNanos(Math.min(mostNs, 2 * (knock.tookNs() - ordinaryNs()))))
                 .sorted(Comparator.reverseOrder())
                 .skip(1)
                 .findFirst()

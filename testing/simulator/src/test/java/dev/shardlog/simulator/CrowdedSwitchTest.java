@@ -47,6 +47,16 @@ class CrowdedSwitchTest {
         writes.finish();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {370, 420, 470})
+    void aSwitchToBrokersThatAreAllSlowAlikeConverges(int millis) {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1), OBJECTS);
+        slowBrokers(scene, Duration.ofMillis(millis));
+        scene.order(BROKERS);
+        scene.runMillis(3000);
+        assertThat(scene.shard(0).backend()).isEqualTo(BROKERS);
+    }
+
     @Test
     void shardsReturnSoonAfterAnOutageOnFullCores() {
         Scene scene = new Scene(1, ONE_OF_EACH, OBJECTS);
@@ -70,7 +80,17 @@ class CrowdedSwitchTest {
         long freeNs = scene.world.nowNs() + Duration.ofSeconds(10).toNanos();
         starve(scene, "object-log-1", () -> scene.world.nowNs() < freeNs);
         scene.runMillis(72_000);
-        assertLeavesADeadStore(scene, writes);
+        assertLeavesADeadStore(scene, writes, SECOND);
+    }
+
+    @Test
+    void aDeadStoreIsLeftBeforeAWriteIsRefusedEvenJustAfterHiccups() {
+        Scene scene = new Scene(1, ONE_OF_EACH, OBJECTS);
+        SteadyWrites writes = load(scene);
+        long freeNs = scene.world.nowNs() + Duration.ofSeconds(30).toNanos();
+        starve(scene, "object-log-1", () -> scene.world.nowNs() < freeNs);
+        scene.runMillis(50_000);
+        assertLeavesADeadStore(scene, writes, Duration.ofMillis(1800));
     }
 
     @Test
@@ -83,7 +103,7 @@ class CrowdedSwitchTest {
             scene.cluster.node("object-log-1").resume();
             scene.awaitSettled(OBJECTS);
         }
-        assertLeavesADeadStore(scene, writes);
+        assertLeavesADeadStore(scene, writes, SECOND);
     }
 
     @Test
@@ -196,10 +216,7 @@ class CrowdedSwitchTest {
     private static Scene overloadedOnObjects(Duration brokersTake) {
         Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1), OBJECTS);
         scene.cluster.bucket().setSpeed(SimBucket.Speed.S3);
-        scene.world
-                .wires()
-                .setExtraDelay(message ->
-                        !message.answer() && message.request() instanceof AppendBlocks ? brokersTake : Duration.ZERO);
+        slowBrokers(scene, brokersTake);
         String id = scene.clients.idIn(0);
         scene.app.every(
                 Duration.ofMillis(10),
@@ -216,12 +233,19 @@ class CrowdedSwitchTest {
         return scene;
     }
 
-    private static void assertLeavesADeadStore(Scene scene, SteadyWrites writes) {
+    private static void slowBrokers(Scene scene, Duration appendsTake) {
+        scene.world
+                .wires()
+                .setExtraDelay(message ->
+                        !message.answer() && message.request() instanceof AppendBlocks ? appendsTake : Duration.ZERO);
+    }
+
+    private static void assertLeavesADeadStore(Scene scene, SteadyWrites writes, Duration within) {
         assertThat(scene.shard(0).backend()).isEqualTo(OBJECTS);
         writes.forgetWaits();
         scene.cluster.bucket().hold(call -> true);
         scene.runMillis(3000);
-        assertThat(writes.longestWait(scene.clients.allShards())).isLessThan(SECOND);
+        assertThat(writes.longestWait(scene.clients.allShards())).isLessThan(within);
     }
 
     private static void orderGuarded(Scene scene, String to) {

@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Switches, cuts and pauses meet nodes that are slow, but keep up with their load. */
 @Tag("slow")
@@ -74,6 +76,12 @@ class SlowNodesTest {
         inThreeZones().forEach(SlowNodesTest::assertWritesGoOnInACut);
     }
 
+    @Test
+    @KnownBug(id = "hang-13", failsWith = "the longest wait in the cut")
+    void aCutZoneWhoseHeirIsBusiestHoldsUpNoWriteForTwoSeconds() {
+        assertWritesGoOnInACut(inThreeZones(6));
+    }
+
     private static void assertWritesGoOnInACut(Scene scene) {
         SteadyWrites writes = loadSlowly(scene);
         List<String> lost = scene.cluster.zone(scene.cluster.leader());
@@ -90,8 +98,18 @@ class SlowNodesTest {
                 .isLessThan(LONGEST_WAIT);
     }
 
+    /** Shards must not go to the writer that cannot reach their service, by a handover or by balancing. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void aCutLinkBetweenZonesHoldsUpNoWriteForTwoSeconds(int seed) {
+        Scene scene = inThreeZones(seed);
+        SteadyWrites writes = loadSlowly(scene);
+        cut(scene, scene.cluster.zone("writer-1"), scene.cluster.zone("writer-2"));
+        scene.runMillis(6000);
+        assertThat(writes.longestWait(scene.clients.allShards())).isLessThan(LONGEST_WAIT);
+    }
+
     @Test
-    @KnownBug(id = "hang-13", failsWith = "more than [max_staleness] allows")
     void freshSearchesGoOnFromTwoSecondsAfterALinkBetweenZonesIsCut() {
         inThreeZones().forEach(SlowNodesTest::assertFreshSearchesGoOnInACut);
     }
@@ -146,11 +164,13 @@ class SlowNodesTest {
         return answer;
     }
 
-    /** Several, since about one seed in six passes by luck. */
+    /** Several, since with some seeds no takeover needs a fence. */
     private static Stream<Scene> inThreeZones() {
-        return Stream.of(1, 2, 3)
-                .map(seed ->
-                        new Scene(seed, new SimCluster.Shape(6, 3, 3, 3, 3, 3, 3, Duration.ofHours(1)), OBJECTS, 3));
+        return Stream.of(1, 2, 3).map(SlowNodesTest::inThreeZones);
+    }
+
+    private static Scene inThreeZones(int seed) {
+        return new Scene(seed, new SimCluster.Shape(6, 3, 3, 3, 3, 3, 3, Duration.ofHours(1)), OBJECTS, 3);
     }
 
     /** The busiest node then works for about 60% of the time. */

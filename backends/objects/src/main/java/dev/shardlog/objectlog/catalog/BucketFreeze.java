@@ -37,7 +37,9 @@ public final class BucketFreeze {
             NavigableSet<Long> listed = new TreeSet<>();
             items.forEach(item -> Keys.parseSequence(item.key()).ifPresent(listed::add));
             Watermark watermark = Watermark.decode(registry.note(incarnation));
-            return GapSearch.run(watermark, watermark.searchFrom(),
+            return GapSearch.run(
+                            watermark,
+                            watermark.searchFrom(),
                             listed,
                             sequence -> store.get(Keys.shared(incarnation, sequence), 0, 1)
                                     .thenApply(Optional::isPresent))

@@ -85,7 +85,8 @@ public final class BucketScan {
         this.catalog = new ObjectIndex(incarnation);
         this.watermark = new WatermarkRecord(registry, catalog);
         this.refreshing = new SharedChore(loop, () -> list().thenCompose(this::load));
-        this.searching = new SharedChore(loop, () -> scan(watermark.get(), watermark.get().searchFrom(), Done.now(), this::loadTable));
+        this.searching = new SharedChore(
+                loop, () -> scan(watermark.get(), watermark.get().searchFrom(), Done.now(), this::loadTable));
         this.rereading = new SharedChore(loop, () -> loadTables(List.copyOf(unreadable.keySet())));
     }
 
@@ -277,7 +278,10 @@ public final class BucketScan {
      * never change, so it lists and loads them meanwhile. Only the answer that one is absent has to come later.
      */
     private CompletableFuture<NavigableSet<Long>> scan(
-            Watermark from, long lowest, CompletableFuture<Done> fenced, LongFunction<CompletableFuture<Boolean>> exists) {
+            Watermark from,
+            long lowest,
+            CompletableFuture<Done> fenced,
+            LongFunction<CompletableFuture<Boolean>> exists) {
         return list().thenCompose(listed -> {
             CompletableFuture<?> loaded = load(listed)
                     .thenCompose(done -> fenced)

@@ -26,7 +26,10 @@ final class GapSearch {
 
     /** Gives the sequences that exist and are not listed, from {@code lowest} on. */
     static CompletableFuture<NavigableSet<Long>> run(
-            Watermark watermark, long lowest, NavigableSet<Long> listed, LongFunction<CompletableFuture<Boolean>> exists) {
+            Watermark watermark,
+            long lowest,
+            NavigableSet<Long> listed,
+            LongFunction<CompletableFuture<Boolean>> exists) {
         GapSearch search = new GapSearch(listed, exists);
         List<Long> first = search.unasked(lowest, watermark.sequence() + STRIDE - 1);
         first.addAll(search.unaskedAfter(listed.tailSet(watermark.sequence(), true)));

@@ -27,13 +27,17 @@ public record TakeoverOutlook(
         return hasMemory(heir) && shard.chain().unended().stream().allMatch(segment -> canSeal(segment, missed));
     }
 
-    /** Whether it is good, and needs no fence against an object-log service that is up. That would end its other segments too. */
+    /** Whether it is good, and needs no fence. */
     public boolean isQuick(Shard shard, String heir) {
-        List<String> missed = conditions.apply(heir).reach().missed();
-        return isGood(shard, heir)
-                && shard.chain().unended().stream()
-                        .filter(segment -> state.backend(segment.backend()).servedBy() == Role.OBJECT_LOG)
-                        .noneMatch(segment -> missed.stream().anyMatch(segment.placement()::names));
+        return isGood(shard, heir) && !needsFence(shard, heir);
+    }
+
+    /** Whether this writer's takeover may fence an object-log service that is up. That is slow, and ends its other segments too. */
+    public boolean needsFence(Shard shard, String writer) {
+        List<String> missed = conditions.apply(writer).reach().missed();
+        return shard.chain().unended().stream()
+                .filter(segment -> state.backend(segment.backend()).servedBy() == Role.OBJECT_LOG)
+                .anyMatch(segment -> missed.stream().anyMatch(segment.placement()::names));
     }
 
     public boolean hasMemory(String writer) {

@@ -86,8 +86,8 @@ public final class Searches {
     public CompletableFuture<PinMessages.Holder> pin(PinMessages.Open asked, List<Replica> replicas) {
         Pin pin = pins.begin(asked.token(), asked.key());
         return DoubtHold.passAll(replicas, asked.indexes())
-                .thenCompose(
-                        ready -> Staleness.reduceTo(asked.maxStalenessMillis(), asked.indexes(), ready, around.log()))
+                .thenCompose(ready -> Staleness.reduceTo(
+                        around.loop(), asked.maxStalenessMillis(), asked.indexes(), ready, around.log()))
                 .thenCompose(lagMillis -> {
                     pin.openingLagMillis = Math.max(pin.openingLagMillis, lagMillis);
                     return holdViews(pin, asked, replicas);
@@ -217,7 +217,7 @@ public final class Searches {
                     return replicas.get()
                             .thenCompose(ready -> DoubtHold.passAll(ready, scopes))
                             .thenCompose(ready -> Staleness.reduceTo(
-                                            asker.maxStalenessMillis(), scopes, ready, around.log())
+                                            around.loop(), asker.maxStalenessMillis(), scopes, ready, around.log())
                                     .thenCompose(lagMillis -> runOnNewest(asker.token(), ready, job, budget)
                                             .thenApply(result -> new Dated<>(result, lagMillis))));
                 })

@@ -10,6 +10,7 @@ import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,18 +29,18 @@ final class Staleness {
 
     /** Completes with the staleness, after bringing it down to {@code mostMillis} where that takes only a moment. */
     static CompletableFuture<Long> reduceTo(
-            long mostMillis, List<String> scopes, List<Replica> replicas, LogSource log) {
+            Loop loop, long mostMillis, List<String> scopes, List<Replica> replicas, LogSource log) {
         long millis = millisOf(replicas);
         return millis <= mostMillis
                 ? completedFuture(millis)
                 : Futures.all(replicas.stream()
-                                .map(replica -> reduceOne(mostMillis, scopes, replica, log))
+                                .map(replica -> reduceOne(loop, mostMillis, scopes, replica, log))
                                 .toList())
                         .thenApply(Collections::max);
     }
 
     private static CompletableFuture<Long> reduceOne(
-            long mostMillis, List<String> scopes, Replica replica, LogSource log) {
+            Loop loop, long mostMillis, List<String> scopes, Replica replica, LogSource log) {
         long millis = replica.lag().stalenessMillis();
         List<String> indexes = scopes.stream().map(Names::nameOf).toList();
         Frontier frontier = replica.frontier();
@@ -48,14 +49,23 @@ final class Staleness {
         if (millis <= mostMillis || (replica.lag().isLagging() && !lagsInOthers)) {
             return completedFuture(millis);
         }
-        List<Integer> shards = replica.partition().shards();
-        return log.tails(shards)
-                .thenCompose(tails -> replica.awaitSearchable(
-                        IndexerMessages.Target.of(replica.partition(), shard -> Access.tailIn(tails, shard)), indexes))
+        return tailsOf(loop, replica, log)
+                .thenCompose(tails -> replica.awaitSearchable(tails, indexes))
                 .thenApply(reached -> 0L)
                 .exceptionally(error -> {
                     var _ = Failure.of(error);
                     return millis;
                 });
+    }
+
+    /** Nobody knows the tail of a shard that is changing writers, so it waits for as long as a write would. */
+    private static CompletableFuture<IndexerMessages.Target> tailsOf(Loop loop, Replica replica, LogSource log) {
+        long startNs = loop.nowNs();
+        return loop.retry(
+                loop.timings().tailPoll(),
+                () -> !loop.hasElapsed(startNs, loop.timings().backendSilence()),
+                () -> log.tails(replica.partition().shards())
+                        .thenApply(tails ->
+                                IndexerMessages.Target.of(replica.partition(), shard -> Access.tailIn(tails, shard))));
     }
 }
