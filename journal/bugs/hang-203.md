@@ -19,7 +19,7 @@ The tests are in `SlowNodesTest` and `CrowdedSwitchTest`. The others there show 
 | Run | Before | After |
 |---|---|---|
 | `outages 31002`, `backlogs 54` | Both passed, so the first failures were not reproduced | Both passed |
-| Two guarded switches to objects, whose services are paused for 0.7 s in every 1.5 s | Both rolled back: "objects stopped answering" | REAL |
+| Two guarded switches to objects, whose services are paused for 0.7 s in every 1.5 s | Both rolled back: "objects stopped answering" | None of four for that reason. But three were rolled back, as 1.3 to 8% of a second's writes were refused. Those waits were not traced |
 
 On three such cores, with an early form of the fix, every switch of `outages 31002` settled within 3 s. That run failed for late answers and refused searches. The 132 s without a write in `backlogs 54` was never seen again, and is not explained.
 
