@@ -1,13 +1,44 @@
-# hang-202: resends multiply an overload
+# hang-202: resends multiplied an overload
 
-**Open.** **Found by** a model, on real processes. In three runs of `storefront-half.json` the worst shard's p99 across its switch was 31, 71 and 44 s, where `2984f420` had 20, 18 and 5.7 s. [Earlier runs](../storefront-faults.md) took 5 to 15 attempts for a write.
+**Fixed** in 0.6.0, as far as the resends and small writes go. **Found by** a model, on real processes. In three runs of `storefront-half.json` the worst shard's p99 across its switch was 31, 71 and 44 s, where `2984f420` had 20, 18 and 5.7 s.
 
-**How it shows in the simulator.** Java producers feed two slow indexers. With 4 of them a write takes 10 attempts, with 16 about 50, and with 64 over 130. The writes that get through in 10 s fall from 2,400 with 4 producers to under 1,400 with 16.
+| Cause | Fix |
+|---|---|
+| A paced queue sent its entry again every 100 ms, and after one success its whole backlog | It asks for a turn, which carries no writes, and sends only what it has a turn for. The same for a writer's full memory |
+| After any other refusal or a timeout, every producer resent by its own backoff, which may be none | From the second failure, a client's queues of one shard take turns |
+| A Java feed over many shards has entries of one write, so it passed for a till and took their allowance | An append says whether it is from feeds. Small changes go first in the client's window, the writer's memory and the pacing |
+| Each shard's window followed the rate that it had been given, so some dwindled and a hot one did not grow | A partition's shards share their room, and every other turn goes to the oldest writes. The windows are 0.6 s of applying and 2.5 s of indexing. [hang-660](hang-660.md) is what is left |
+| A flood on a busy partition met no surge limit, which `SurgeQueueTest`'s restored loads showed | It meets it after a credit of 8 s of the usual load |
 
-**Cause.** `ShardQueue.LONGEST_PACED_PAUSE` has each paced queue send its whole entry again within 100 ms, however long it has been refused. The writer reads and verifies each copy.
+**Cost.** `Append` has two more fields, so a Java client must be of this release. A paced write takes another round trip, and a resend may wait up to 5 s for others'. In a flood, text can be 2.5 s behind where it was about 1 s.
 
-**Not shown.** That these resends cause the long waits of the real runs. Those were not bisected, and the surge limit and the copy to the bucket are suspects too. `SurgeQueueTest`'s loads are still the lighter ones of `76099d78`.
+## Measured
 
-**The fix to try.** Let a refusal say when to come back, from the shard's rate and the bytes that wait, and keep the producer's turn until then. A longer backoff alone leaves the indexers idle between turns.
+A quarter of the scenario's load on 64 shards and two indexers, on 8 cores of an overloaded machine. A row is one run. Times are in seconds, and in most runs with the short ramp the generator ran late.
 
-**Test.** `FeedPacingTest.theResendsOfPacedProducersDoNotMultiplyTheLoad` counts 44 attempts for a write, and allows fewer than 5.
+| Ramp | Build | Attempts for a write | Tills' p99 | Feeds' p99 | Worst shard, there and back | Failed queries |
+|---|---|---|---|---|---|---|
+| 12 s | `2984f420` | 1.0 | 0.3 | 0.3 | 0.8, 0.3 | 0 |
+| | | 5.8 | 8.8 | 22 | 34, 19 | 0.7% |
+| | | 4.1 | 2.8 | 13 | 21, 16 | 1.0% |
+| | `b97467de`, before the fix | 12 | 20 | 30 | 38, 22 | 0.3% |
+| | Turns alone | 1.02 | 5.5 | 50 | 40, 24 | 2.7% |
+| | Also the shared room | 1.00 | 0.4 | 24 | 28, 21 | **8.1%** |
+| | The same, with 0.4 s of applying | 1.00 | 0.3 | 22 | 24, 20 | **3.3%** |
+| | All, with [hang-661](hang-661.md) | 1.00 | 0.4 | 28 | 32, 22 | **7.3%** |
+| 24 s | All | 1.00 | 0.3 | 8.4 | 8.0, 11 | 0 |
+| | `2984f420` | 1.7 | 0.6 | 5.0 | 5.8, 12 | 1.0% |
+
+In one run of `feed-flood.json` on those cores no query failed, and nothing was paced from 10 s after its end. **Prices took 135 ms at p99,** where 100 is its limit.
+
+**Not shown.** That the feeds' waits and the failed queries are back to those of `2984f420`. With the short ramp, more queries failed after the fix than in the one run before it, and why is not known.
+
+**The bisection failed,** since `2984f420` itself held or collapsed from run to run. Its nodes take about 0.5 cores less. In two late runs the object logs took several times their usual CPU during the short ramp, in one of them mostly in the store's client.
+
+## Wrong guesses
+
+- That ending the resends would end the long waits. With turns alone they were no shorter.
+- That a feed is back within 0.5 s. One over HTTP rests for longer, so the limit ended and it flooded the shard anew. A wait in vain now keeps the limit for 2 s.
+
+**Tests.** These fail without the fix: all of `ResendStormTest`, `FeedPacingTest.theResendsOfPacedProducersDoNotMultiplyTheLoad` and `tillsPassFeedsOfSmallEntriesAndAllIsNormalSoonAfterwards`, and two of `SurgeQueueTest`'s heavy loads.
+The shared room and the turns for a writer's memory have no test of their own.
