@@ -184,13 +184,14 @@ class CostlyTenantTest {
 
     @Test
     void soDoesItsReplacement() {
-        assertPassesTheBacklog(rig -> {
+        long work = assertPassesTheBacklog(rig -> {
             rig.commit(Creations.complete(rig.state));
             return rig.indexes
                     .delete("orders", true)
                     .thenCompose(deleted -> rig.indexes.create("orders", "{}".getBytes(UTF_8)))
                     .thenCompose(created -> rig.client.refresh("orders", ""));
         });
+        assertThat(work).isLessThan(2 * WorkMeter.MOST_STEPS);
     }
 
     @Test

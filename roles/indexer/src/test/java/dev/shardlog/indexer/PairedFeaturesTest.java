@@ -196,10 +196,14 @@ class PairedFeaturesTest {
         assertThat(found("{'match_phrase':{'s._index_prefix':'Oa'}}")).containsExactly("0");
         assertThat(found("{'multi_match':{'query':'red oa','type':'phrase','fields':'s.*','lenient':true}}"))
                 .isEmpty();
-        assertThatThrownBy(() -> found("{'match_phrase':{'s._index_prefix':'red oak'}}"))
-                .hasMessageContaining("[s._index_prefix]");
-        assertThatThrownBy(() -> found("{'match_phrase_prefix':{'s._index_prefix':'oa'}}"))
-                .hasMessageContaining("[s._index_prefix]");
+        for (String text : List.of("red oak", "red oak door")) {
+            assertThatThrownBy(() -> found("{'match_phrase':{'s._index_prefix':'" + text + "'}}"))
+                    .hasMessageContaining("[s._index_prefix]");
+        }
+        for (String text : List.of("oa", "table", "red oak", "red oak door")) {
+            assertThatThrownBy(() -> found("{'match_phrase_prefix':{'s._index_prefix':'" + text + "'}}"))
+                    .hasMessageContaining("[s._index_prefix]");
+        }
     }
 
     @Test

@@ -194,6 +194,7 @@ class DamagedBasesTest {
                 call -> call.verb() == SimBucket.Verb.GET && call.key().equals(Twin.keyOf(oldest.manifest())));
 
         scene.world.runFor(Duration.ofSeconds(15));
+        assertThat(errors.hits()).as("the sweep's gets of the twin").isPositive();
         errors.lift();
 
         scene.restoreAndCheck("shop", at, "copy", ledger);

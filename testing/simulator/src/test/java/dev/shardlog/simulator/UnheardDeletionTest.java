@@ -32,6 +32,8 @@ class UnheardDeletionTest {
     private static final String STORED = "the change is stored";
     private static final String SWAP = """
             {"actions":[{"add":{"index":"next","alias":"shop"}},{"remove_index":{"index":"shop"}}]}""";
+    private static final String RETIRE = """
+            {"actions":[{"add":{"index":"next","alias":"live"}},{"remove_index":{"index":"shop"}}]}""";
 
     private final World world = new World(1);
     private final SimCluster cluster =
@@ -226,6 +228,25 @@ class UnheardDeletionTest {
 
         assertKept(acks, slow);
         assertFails(slow, "another request has deleted");
+    }
+
+    @Test
+    void aRefillIsKeptIfTheSwapsNodeStallsOnceItIsStoredAndTheResendGets404() {
+        http.await("PUT /next", "");
+        CompletableFuture<Http.Answer> stalled = ask("POST /_aliases", RETIRE);
+        world.runUntil(Duration.ofSeconds(1), "the deletion", () -> Names.isClearing(cluster.state(), "shop"));
+        cluster.node("indexer-1").pause();
+        world.runFor(Duration.ofMillis(500));
+        assertThat(world.await(PatientCall.to(cluster, WRITER, "POST /_aliases", RETIRE))
+                        .status())
+                .isEqualTo(404);
+        CompletableFuture<List<Ack>> acks = write("shop");
+        world.await(acks);
+        assertThat(stalled).isNotDone();
+        cluster.node("indexer-1").resume();
+        world.await(stalled);
+
+        assertKept(acks, stalled);
     }
 
     @Test
