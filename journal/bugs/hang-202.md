@@ -27,7 +27,9 @@ A quarter of the scenario's load on 64 shards and two indexers, on 8 cores of an
 | | The same, with 0.4 s of applying | 1.00 | 0.3 | 22 | 24, 20 | **3.3%** |
 | | All, with [hang-661](hang-661.md) | 1.00 | 0.4 | 28 | 32, 22 | **7.3%** |
 | 24 s | All | 1.00 | 0.3 | 8.4 | 8.0, 11 | 0 |
+| | | 1.00 | 0.4 | 0.4 | 0.7, 0.3 | 0 |
 | | `2984f420` | 1.7 | 0.6 | 5.0 | 5.8, 12 | 1.0% |
+| | | 1.00 | 0.3 | 0.3 | 0.7, 0.3 | 0 |
 
 In one run of `feed-flood.json` on those cores no query failed, and nothing was paced from 10 s after its end. **Prices took 135 ms at p99,** where 100 is its limit.
 
