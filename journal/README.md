@@ -179,6 +179,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The names of packs](pack-names.md) | How the copy of the brokers' log is found without a listing |
 | [Differences that stay](differences-that-stay.md) | Why some answers are not OpenSearch's, and suspected wrong answers |
 | [Suspected crashes](suspected-crashes.md) | What came of each |
+| [Loosened tests, made strict again](strict-again.md) | What each then showed |
+| [Suspected waits](suspected-waits.md) | Which of them happen |
 | [A check of changed tests](check-of-changed-tests.md) | Which tests were loosened, and why a moved segment's bytes can stay on a broker |
 | [Many changes at once](working-side-by-side.md) | What a shared machine cost |
 

@@ -1,6 +1,6 @@
 # hang-10: a shard waits although every acknowledged write has a sound copy
 
-**Fixed in part.** An unreadable object of a dead service's last 10 s still holds a takeover. Found by the suspects, index and records testers (models), on real processes.
+**Fixed in part.** A segment whose writer has released nothing still waits (`aShardsVeryFirstBlockDoesNotHoldItEither`), and so does a store's file that has lost both headers. Found by the suspects, index and records testers (models), on real processes.
 
 | How it shows | Cause, by reading |
 |---|---|
@@ -44,7 +44,7 @@ No transition was added to the takeover, so the Spin model is unchanged.
 its spans were taken. Whatever such an object confirmed is in the spans, and the seal must find that much. An object that is merely below the watermark proves nothing, since it may have been on its way.
 The watermark has a new version for this; the old one is still read.
 
-An unreadable object of a dead service's last 10 s still holds the seal. It may have been confirmed while the metadata's members did not hear, and then nothing else that survives differs. Health names the way out: restore the object, or delete it.
+An unreadable object of a dead service's last 10 s holds the seal unless the witnesses give the same proof. Health then names the way out: restore the object, or delete it.
 After a deletion the witnesses still hold the shard if they know of a later position. `DamageTest.anUnreadableObjectThatAWindowHasReplacedHoldsUpNoSeal` fails without the fix, and `aLostObjectHoldsUpASealIfItWasOnItsWayWhenTheWatermarkPassedIt` guards it.
 
 **The bundled store** stopped for an unlisted file with a flipped bit in its header. Files now have the header twice (format 2; format 1 is still read), which costs a header's bytes for each.
