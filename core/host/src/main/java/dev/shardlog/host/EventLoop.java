@@ -31,6 +31,9 @@ public final class EventLoop implements Loop, AutoCloseable {
     /** Tasks that keep adding tasks yield to the sockets after this long. */
     private static final long TASK_QUANTUM_MS = 2;
 
+    /** A turn may skip its sockets, so one that finds nothing does not show that nothing waits. So many in a row do. */
+    private static final int EMPTY_TURNS = 8;
+
     private static final int SEED_BYTES = 48;
     private static final long CLOSE_WAIT_SECONDS = 10;
 
@@ -44,6 +47,7 @@ public final class EventLoop implements Loop, AutoCloseable {
     private final AtomicBoolean stopped = new AtomicBoolean();
     private long caughtUpNs = nowNs();
     private boolean accepted;
+    private long emptyTurns;
 
     public EventLoop(String name, Consumer<Throwable> onFatal) {
         this(name, Timings.DEFAULT, onFatal);
@@ -71,7 +75,8 @@ public final class EventLoop implements Loop, AutoCloseable {
                         long startNs = nowNs();
                         accepted = false;
                         int events = super.runIo();
-                        if (!accepted) {
+                        emptyTurns = events == 0 ? emptyTurns + 1 : 0;
+                        if (!accepted && (events > 0 || emptyTurns >= EMPTY_TURNS)) {
                             caughtUpNs = startNs;
                         }
                         return events;

@@ -79,8 +79,9 @@ public final class SearchClient {
                                                 ? Done.now()
                                                 : refresher.reach(List.of(), tails, ReplicaSelector.PATIENCE)))
                         .thenCompose(known -> namesOf(expression, token))
-                        .thenCompose(names -> refresher
-                                .reach(names, tails, ReplicaSelector.PATIENCE)
+                        .thenCompose(names -> (names.isEmpty()
+                                        ? Done.now()
+                                        : refresher.reach(names, tails, ReplicaSelector.PATIENCE))
                                 .thenCompose(reached -> refresher.bind(names, tails))
                                 .thenApply(bound -> names.size())))
                 .thenApply(indexes -> {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.routing.Refresher;
 import dev.shardlog.query.routing.Refreshes;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,16 @@ class RefreshTest {
         }
         rig.refresh("tenant-*");
         assertThat(writesBelowFloors("tenant-0")).isEqualTo(42);
+    }
+
+    @Test
+    void refreshesThatShareACommitKeepTheirOwnTails() {
+        Refresher refresher = rig.client.documents().refresher;
+        var _ = refresher.bind(List.of("one"), Map.of(0, 1L));
+        var _ = rig.world.await(refresher.bind(List.of("other"), Map.of(0, 500L)));
+
+        assertThat(writesBelowFloors("one")).isBetween(1L, 499L);
+        assertThat(writesBelowFloors("other")).isGreaterThanOrEqualTo(500);
     }
 
     private long writesBelowFloors(String index) {

@@ -15,9 +15,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +33,9 @@ public final class Refresher {
     private final Access access;
     private final Loop loop;
     private final ReplicaSelector indexers;
-    private final Map<Integer, Long> nextTails = new TreeMap<>();
-    private final Set<String> nextIndexes = new TreeSet<>();
+    /** By name. The tails that one index has reached may lie beyond the backlog of another. */
+    private final Map<String, Map<Integer, Long>> nextTails = new TreeMap<>();
+
     private CompletableFuture<Done> committing = Done.now();
     private @Nullable CompletableFuture<Done> nextCommit;
 
@@ -61,8 +60,10 @@ public final class Refresher {
 
     /** Makes every later search of these indexes reflect these tails. Calls that come during one commit share the next. */
     public CompletableFuture<Done> bind(Collection<String> indexes, Map<Integer, Long> tails) {
-        nextIndexes.addAll(indexes);
-        tails.forEach((shard, tail) -> nextTails.merge(shard, tail, Math::max));
+        for (String index : indexes) {
+            Map<Integer, Long> own = nextTails.computeIfAbsent(index, first -> new TreeMap<>());
+            tails.forEach((shard, tail) -> own.merge(shard, tail, Math::max));
+        }
         if (nextCommit == null) {
             nextCommit =
                     committing.handleAsync((done, error) -> Done.DONE, loop).thenCompose(idle -> commit());
@@ -71,13 +72,11 @@ public final class Refresher {
     }
 
     private CompletableFuture<Done> commit() {
-        Map<Integer, Long> tails = new TreeMap<>(nextTails);
-        List<String> indexes = List.copyOf(nextIndexes);
+        Map<String, Map<Integer, Long>> tails = new TreeMap<>(nextTails);
         nextTails.clear();
-        nextIndexes.clear();
         nextCommit = null;
         committing = access.persist(
-                () -> access.metadata.sync().thenCompose(state -> commit(Refreshes.raising(state, indexes, tails))));
+                () -> access.metadata.sync().thenCompose(state -> commit(Refreshes.raising(state, tails))));
         return committing;
     }
 

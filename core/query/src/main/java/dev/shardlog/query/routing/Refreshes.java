@@ -77,21 +77,26 @@ public final class Refreshes {
                 .collect(Collectors.toMap(shard -> shard, shard -> floors[shard]));
     }
 
-    /** Raises the floors of what these names have stood for to these tails. It conflicts with another refresh. */
-    static Command.Put raising(ClusterState state, List<String> names, Map<Integer, Long> tails) {
-        List<String> indexes = boundBy(state, names);
-        boolean bindsAll = indexes.isEmpty() && !names.isEmpty();
-        Map<String, byte[]> writes = new TreeMap<>();
-        for (String key : bindsAll
-                ? List.of(COMMON)
-                : indexes.stream().map(OF_INDEX::concat).toList()) {
-            long[] floors = highestOf(state, List.of(key));
-            long[] raised = floors.clone();
-            tails.forEach((shard, tail) -> raised[shard] = Math.max(raised[shard], tail));
-            if (!Arrays.equals(floors, raised)) {
-                writes.put(key, Wire.encode(raised));
+    /** Raises the floors of what these names have stood for to their tails. It conflicts with another refresh. */
+    static Command.Put raising(ClusterState state, Map<String, Map<Integer, Long>> tailsByName) {
+        boolean bindsAll = boundBy(state, tailsByName.keySet()).isEmpty();
+        Map<String, long[]> raised = new TreeMap<>();
+        tailsByName.forEach((name, tails) -> {
+            for (String key : bindsAll
+                    ? List.of(COMMON)
+                    : boundBy(state, List.of(name)).stream()
+                            .map(OF_INDEX::concat)
+                            .toList()) {
+                long[] floors = raised.computeIfAbsent(key, first -> highestOf(state, List.of(key)));
+                tails.forEach((shard, tail) -> floors[shard] = Math.max(floors[shard], tail));
             }
-        }
+        });
+        Map<String, byte[]> writes = new TreeMap<>();
+        raised.forEach((key, floors) -> {
+            if (!Arrays.equals(floors, highestOf(state, List.of(key)))) {
+                writes.put(key, Wire.encode(floors));
+            }
+        });
         List<String> merged = bindsAll ? List.of() : oldest(state, writes.keySet());
         if (!merged.isEmpty()) {
             writes.put(COMMON, Wire.encode(highestOf(state, merged)));
