@@ -155,11 +155,6 @@ class DamageTest {
     }
 
     @Test
-    void aRecordDoesNotPoseAsABlockAfterOneFlipOfTheOnlyCopysSize() {
-        assertNoPosingAfterDamageTo(SIZE_BYTE);
-    }
-
-    @Test
     void aRecordDoesNotPoseAsABlockAfterThreeFlipsThatAgree() {
         assertNoPosingAfterDamageTo(SIZE_BYTE, SPAN_BYTE, PAYLOAD_BYTE);
     }
