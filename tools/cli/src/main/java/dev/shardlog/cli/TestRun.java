@@ -24,6 +24,9 @@ final class TestRun {
     /** A module's classes tend to need the same things, such as a whole cluster each, so only some run at once. */
     private static final int CORES_PER_JVM_OF_A_MODULE = 6;
 
+    /** The simulator's classes start no process, and together take the longest. */
+    private static final int CORES_PER_SIMULATOR = 4;
+
     private final int cores;
     private final List<String> excludedTags;
     private final PrintWriter out;
@@ -71,7 +74,12 @@ final class TestRun {
                 .filter(test -> running.stream()
                                 .filter(other -> other.module().equals(test.module()))
                                 .count()
-                        < Math.max(1, cores / CORES_PER_JVM_OF_A_MODULE))
+                        < Math.max(
+                                1,
+                                cores
+                                        / (test.module().endsWith("simulator")
+                                                ? CORES_PER_SIMULATOR
+                                                : CORES_PER_JVM_OF_A_MODULE)))
                 .findFirst();
         next.ifPresent(waiting::remove);
         next.ifPresent(running::add);
