@@ -40,5 +40,15 @@ Cleanup needs a little room that is not there. Each case has a test in `FullOfOp
 
 | Case | Why it is not fixed |
 |---|---|
-| A bucket is at its quota, and no segment has ended | A spare object, deleted on need, would give the room; the simulation above stood in for one. It was not built: nothing keeps other services and indexers from taking that room first |
-| The next snapshot is larger than the tenth of a bundled store that the log leaves (a tester's find) | Nothing bounds a snapshot by the log. Lending it the reserve would add only 128 MiB, and starve checkpoints and fences. Cleanup without a snapshot would leave an indexer's unsynced files as the last copy. Not tried |
+| A bucket is over its quota, and no segment has ended | The bucket takes no new checkpoint, and a recovery needs one there. A spare object, deleted on need, helps only if the excess is smaller than it. Excluded brokers must take no segment |
+| The next snapshot is larger than the tenth of a bundled store that the log leaves (a tester's find) | Nothing bounds a snapshot by the log. Cleanup without a snapshot would leave an indexer's unsynced files as the last copy |
+
+Two attempts were built and run in the simulator. Neither was kept.
+
+**Checkpoints in the metadata.** Once the bucket refused even the archive, `RecoverableBucket` kept a put for the reserve as a value in the metadata, and read it from there. The quota's test passed, and the bucket shrank from 221 to 14 KB.
+But that metadata cannot be archived, so the bucket then held no shard's end or producers. After a loss of the metadata's disks, `recover` demanded `--accept-loss`, and **a resend was logged twice**.
+Without the change, the same run recovered with no loss, and the resend got its first position. A sound version needs a second home for these checkpoints that `recover` reads, such as the witnesses' disks.
+
+**Snapshots in the reserve.** An upload that was refused tried again with `putInReserve`. That frees the store if the reserve is ample, and the simulator's is boundless, so the snapshot's test can pass with no real fix.
+With a reserve of another tenth of the store, nothing was freed. A real store lends 128 MiB, which checkpoints and fences need.
+A sound version would turn the log into snapshots a piece at a time. That needs a replica at an earlier position and a trim within a segment, and was not built.
