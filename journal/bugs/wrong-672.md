@@ -16,8 +16,10 @@ No date enters a report, so no wrong one can age a key, a producer or a deletion
 | Heartbeat records in the log | They take positions, which consumers see |
 | `ElapsedTime` | It moves once a minute, and runs on while the writers are down |
 
+**What failed.** The first version also reported while a link was on its way. A report that overtook a slow link made it void, and a takeover took 13 s in place of 4 (`TakeoverTest`). Reports now wait for links.
+
 **Cost.** At most one commit in 2 s for each writer, while any of its shards has been idle for between 1 and 60 s, and 24 bytes of metadata a shard. Neither was measured.
-The up to 3 s since the last report count as part of the outage, as does all time since then if the metadata was down. Idle time past the first minute still ages no key across a takeover, so keys can outlive their five minutes.
+The up to 3 s since the last report count as part of the outage, as does all time since then if the metadata was down or held up a link. Idle time past the first minute still ages no key across a takeover, so keys can outlive their five minutes.
 
 **Tests.** `DeletionAgeTest`: seven of its eight cases were seen to fail without the fix. They include an outage, a report that must count only once, and a leap of every clock.
 

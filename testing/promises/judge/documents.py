@@ -168,7 +168,8 @@ def check_reads(run):
                 )
             for id_ in {id_ for index, id_ in run.timelines if index == search["index"]} | search["hits"].keys():
                 sources = [
-                    state and state[2] for state in possible_states(run, run.timelines[search["index"], id_], since, search["t1"])
+                    state and state[2]
+                    for state in possible_states(run, run.timelines[search["index"], id_], since, search["t1"])
                 ]
                 run.require(
                     search["hits"].get(id_) in sources,

@@ -36,7 +36,7 @@ final class IdleReports {
     }
 
     void commitIfDue() {
-        if (committing || !loop.hasElapsed(checkedNs, PERIOD)) {
+        if (committing || !loop.hasElapsed(checkedNs, PERIOD) || shards.all().stream().anyMatch(IdleReports::isLinking)) {
             return;
         }
         checkedNs = loop.nowNs();
@@ -54,6 +54,12 @@ final class IdleReports {
             committing = true;
             loop.after(metadata.commit(new Command.Put(expected, reports, List.of())), () -> committing = false);
         }
+    }
+
+    /** A link whose commit has timed out may still land, but not once a later command of this node has overtaken it. */
+    private static boolean isLinking(OwnedShard shard) {
+        ShardLog log = shard.log();
+        return log != null && (log.proposal() != null || log.newCheckpoint() != null);
     }
 
     private boolean isDue(OwnedShard shard, ClusterState state) {
