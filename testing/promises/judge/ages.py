@@ -15,7 +15,7 @@ def epoch_of(segment):
 
 
 def takeovers(run):
-    """By shard, the timestamps at which a new owner ended the last one's segment, each with when that one was killed."""
+    """By shard, the timestamps at which a new owner ended the last one's segment, and when that one was killed."""
     times, killed = defaultdict(dict), {}
     kills = [event for event in run.events["node"] if event["state"] == "killed"]
     for listing in run.events["chains"]:

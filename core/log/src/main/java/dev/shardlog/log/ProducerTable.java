@@ -122,7 +122,8 @@ final class ProducerTable {
     ShardClock resumeClock(Loop loop, LogOwner owner, Inheritance found) {
         times.beginIfEmpty(found.timestamp);
         long checkpointMicros = keysKeptSince == 0 ? 0 : keysKeptSince + KeyTable.KEPT_MICROS;
-        return new ShardClock(loop, owner, Math.max(found.seenUntil(owner.nowMicros()), checkpointMicros), times.skippedMicros());
+        return new ShardClock(
+                loop, owner, Math.max(found.seenUntil(owner.nowMicros()), checkpointMicros), times.skippedMicros());
     }
 
     NamedProducers named() {

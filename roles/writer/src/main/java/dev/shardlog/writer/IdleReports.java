@@ -36,7 +36,9 @@ final class IdleReports {
     }
 
     void commitIfDue() {
-        if (committing || !loop.hasElapsed(checkedNs, PERIOD) || shards.all().stream().anyMatch(IdleReports::isLinking)) {
+        if (committing
+                || !loop.hasElapsed(checkedNs, PERIOD)
+                || shards.all().stream().anyMatch(IdleReports::isLinking)) {
             return;
         }
         checkedNs = loop.nowNs();

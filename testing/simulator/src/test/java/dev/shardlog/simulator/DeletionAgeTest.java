@@ -66,7 +66,9 @@ class DeletionAgeTest {
     @Test
     void anOutageAfterIdleTimeAgesNothing() {
         scene.world.runFor(Duration.ofSeconds(40));
-        scene.cluster.names(Role.WRITER).forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster
+                .names(Role.WRITER)
+                .forEach(name -> scene.cluster.node(name).kill());
         scene.world.runFor(Duration.ofSeconds(70));
         restartWriters();
 
