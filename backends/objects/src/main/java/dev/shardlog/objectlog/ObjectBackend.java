@@ -1,7 +1,6 @@
 package dev.shardlog.objectlog;
 
 import static dev.shardlog.runtime.Invariants.require;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toCollection;
 
@@ -44,7 +43,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /** A node's handle on an object log. A placement has one holder: the incarnation that uploads the segment. */
@@ -289,21 +287,8 @@ public final class ObjectBackend implements Backend {
 
         @Override
         public CompletableFuture<Long> findTail() {
-            return seal(new SealUploads(holder.incarnation(), segment));
-        }
-
-        @Override
-        public CompletableFuture<Long> findTail(LongFunction<CompletableFuture<Boolean>> mayEndAt) {
-            return findTail()
-                    .exceptionallyCompose(error -> Failure.of(error).label().equals(SealUploads.MAY_BE_HIDDEN)
-                            ? seal(new SealUploads(holder.incarnation(), segment, true))
-                                    .thenCompose(tail -> mayEndAt.apply(tail)
-                                            .thenCompose(may -> may ? completedFuture(tail) : failedFuture(error)))
-                            : failedFuture(error));
-        }
-
-        private CompletableFuture<Long> seal(SealUploads request) {
             sealed.putLast(segment, loop.nowNs());
+            SealUploads request = new SealUploads(holder.incarnation(), segment);
             // The holder seals in memory. Any other may need the store.
             return ask(
                             request,

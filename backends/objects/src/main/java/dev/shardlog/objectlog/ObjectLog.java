@@ -249,7 +249,7 @@ public final class ObjectLog {
         SegmentId segment = request.segment();
         // A segment that ends meanwhile may lose its shared objects, so its record takes precedence.
         return surveys.of(request.incarnation())
-                .recoverTail(segment, request.despiteDamage())
+                .recoverTail(segment)
                 .thenApply(tail -> recordedTail(segment).orElse(new Tail(tail)));
     }
 

@@ -10,7 +10,6 @@ import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.format.Table;
 import dev.shardlog.objectlog.service.BucketQueue;
 import dev.shardlog.objectlog.service.ServiceContext;
-import dev.shardlog.objectlog.service.ServiceMessages.SealUploads;
 import dev.shardlog.objectlog.service.SharedChore;
 import dev.shardlog.objectlog.service.Slices;
 import dev.shardlog.runtime.Done;
@@ -196,14 +195,10 @@ public final class BucketScan {
                         .toList());
     }
 
-    /** @param despiteDamage whether to give what is found although an unreadable object may hold more */
-    public CompletableFuture<Long> recoverTail(SegmentId segment, boolean despiteDamage) {
+    public CompletableFuture<Long> recoverTail(SegmentId segment) {
         return recoverEnd(segment, List.of()).thenApply(end -> {
-            if (end.doubt() != null && end.tail() < leastTail(segment)) {
+            if (end.doubt() != null) {
                 throw Failure.unknown(end.doubt());
-            }
-            if (end.doubt() != null && !despiteDamage) {
-                throw Failure.unknown(end.doubt()).as(SealUploads.MAY_BE_HIDDEN);
             }
             return end.tail();
         });

@@ -49,14 +49,7 @@ public final class ServiceMessages {
 
     /** Seals a segment. A service that is not that incarnation asks it, and fences it if it is silent. */
     @WireName("objects.seal-uploads")
-    public record SealUploads(long incarnation, SegmentId segment, boolean despiteDamage) implements Request<Tail> {
-        /** Labels a refusal that {@code despiteDamage} overrides: an unreadable object may hold more than was found. */
-        public static final String MAY_BE_HIDDEN = "tail_may_be_hidden";
-
-        public SealUploads(long incarnation, SegmentId segment) {
-            this(incarnation, segment, false);
-        }
-    }
+    public record SealUploads(long incarnation, SegmentId segment) implements Request<Tail> {}
 
     /** Asks any service for a shard's segments that have no recorded end, below an epoch. It fences their incarnations. */
     @WireName("objects.survey-uploads")
