@@ -9,11 +9,9 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /** One segment on its three brokers. */
@@ -29,24 +27,12 @@ record BrokerLoglet(BrokerPeers peers, Outbox outbox, TailRepairs repairs, Segme
 
     @Override
     public CompletableFuture<Long> findTail() {
-        return findTail(unproved -> completedFuture(false));
-    }
-
-    @Override
-    public CompletableFuture<Long> findTail(LongFunction<CompletableFuture<Boolean>> mayEndAt) {
         Poll poll = new Poll(peers, segment, placement);
         Predicate<Evidence> conclusive = evidence -> evidence.isDead() || evidence.provesTail();
         return poll.until(conclusive)
                 .thenCompose(first -> first.needsRepair() && first.answers().size() < Placements.COPIES
                         ? peers.loop().sleep(THIRD_ANSWER_GRACE).thenCompose(woken -> poll.until(conclusive))
                         : completedFuture(first))
-                .exceptionallyCompose(error -> {
-                    Evidence all = poll.evidence();
-                    return Failure.of(error).label().equals(SHORTFALL) && all.lacksOnlyProof()
-                            ? mayEndAt.apply(all.tail())
-                                    .thenCompose(may -> may ? completedFuture(all) : failedFuture(error))
-                            : failedFuture(error);
-                })
                 .thenCompose(evidence -> evidence.isDead()
                         ? failedFuture(CopyReader.gone(segment))
                         : repairs.repairedTail(segment, evidence));

@@ -77,11 +77,6 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
                         || (count(Witness.LOST) == doubtful && count(Witness.NEVER_HAD) > 0 && !hasHole()));
     }
 
-    /** Whether enough brokers have answered to keep the segment sealed, and to hold what is left of it. */
-    boolean lacksOnlyProof() {
-        return answers.size() >= Placements.QUORUM;
-    }
-
     /** What each broker says of the block at the tail, for an operator. */
     String testimony() {
         return written().stream()

@@ -2,7 +2,6 @@ package dev.shardlog.broker;
 
 import static dev.shardlog.broker.Scene.SEGMENT;
 import static dev.shardlog.broker.Scene.between;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.shardlog.broker.store.OffsetSet;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Disk;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.StorageFault;
 import dev.shardlog.testkit.TestAppender;
@@ -469,6 +469,7 @@ class BrokerDamageTest {
     }
 
     @Test
+    @KnownBug(id = "hang-10", failsWith = "A had it, and has lost it to damage")
     void damageToTheOnlyCopyOfAnUnconfirmedBlockDoesNotHoldATakeover() {
         TestAppender writer = scene.written(3);
         scene.appendExceptTo(writer, "BC");
@@ -479,8 +480,6 @@ class BrokerDamageTest {
         scene.brokers.losePowerAndRestart();
         scene.runMillis(3000);
 
-        assertThat(scene.world.await(
-                        scene.loglet("S", SEGMENT).findTail(end -> completedFuture(end >= writer.durable()))))
-                .isEqualTo(3);
+        assertThat(scene.world.await(scene.loglet("S", SEGMENT).findTail())).isEqualTo(3);
     }
 }

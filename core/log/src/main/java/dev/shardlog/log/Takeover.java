@@ -34,16 +34,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A chain from recovered metadata may lack segments, which a {@link ChainRebuild} finds first.
  */
 public final class Takeover {
-    /** What is known, outside the backends, of the writes that earlier owners have released. */
-    public interface Releases {
-        /**
-         * Whether it is certain that nothing beyond a length of a sealed segment was or will be released.
-         *
-         * @param segment the chain's open segment, or one that was announced or rolled to after it
-         */
-        CompletableFuture<Boolean> endWithin(Segment open, Segment segment, long length);
-    }
-
     private static final int REPLAY_BYTES = 4 << 20;
 
     /** Usually all there is to replay, and a backend may serve a small read ahead of bulk ones. */
@@ -55,18 +45,9 @@ public final class Takeover {
     private final LogTuning tuning;
     private final long nowMicros;
     private final LongConsumer memory;
-    private final Releases releases;
 
     /** @param memory is told how many bytes the takeover now needs, and throws a transient {@link Failure} if it must wait */
-    public Takeover(
-            Loop loop,
-            Chain chain,
-            ChainReader reader,
-            LogTuning tuning,
-            LogOwner owner,
-            LongConsumer memory,
-            Releases releases) {
-        this.releases = releases;
+    public Takeover(Loop loop, Chain chain, ChainReader reader, LogTuning tuning, LogOwner owner, LongConsumer memory) {
         this.memory = memory;
         this.loop = loop;
         this.chain = chain;
@@ -124,14 +105,15 @@ public final class Takeover {
     }
 
     private CompletableFuture<Inheritance> inherit(Segment open, @Nullable String keeper) {
-        CompletableFuture<Long> tail = findTail(open);
+        CompletableFuture<Long> tail = findTail(reader.loglet(open));
         Supplier<CompletableFuture<Inheritance>> fromOpen =
                 () -> tail.thenCompose(length -> restoreLonger(open, length, keeper));
         Segment announced = chain.announced();
         if (announced == null || announced.id().epoch() == chain.epoch()) {
             return fromOpen.get();
         }
-        return findTail(announced).thenCompose(length -> length == 0 ? fromOpen.get() : adopt(open, announced, length));
+        return findTail(reader.loglet(announced))
+                .thenCompose(length -> length == 0 ? fromOpen.get() : adopt(open, announced, length));
     }
 
     private CompletableFuture<Inheritance> restoreLonger(Segment open, long length, @Nullable String keeper) {
@@ -162,7 +144,7 @@ public final class Takeover {
     /** Whatever was released from the next segment's start on is durable in both. */
     private CompletableFuture<Inheritance> finishRoll(Segment open, long openLength, Segment next) {
         Link link = Link.ofRoll(open.id(), new Segment.End(open.offsetOf(next.start()), nowMicros, 0), next);
-        return findTail(next)
+        return findTail(reader.loglet(next))
                 .thenCompose(length -> length > next.openingLength()
                         ? restoreAfter(open, link, length)
                         : restore(allButLast(chain.segments()), open, openLength));
@@ -192,21 +174,20 @@ public final class Takeover {
     }
 
     /** A seal that is slow looks like one that is lost. So it is sent again, and the earlier ones may still answer. */
-    private CompletableFuture<Long> findTail(Segment segment) {
+    private CompletableFuture<Long> findTail(Loglet loglet) {
         CompletableFuture<Long> tail = new CompletableFuture<>();
-        ask(segment, reader.loglet(segment), tail);
+        ask(loglet, tail);
         return tail;
     }
 
-    private void ask(Segment segment, Loglet loglet, CompletableFuture<Long> tail) {
+    private void ask(Loglet loglet, CompletableFuture<Long> tail) {
         if (!tail.isDone()) {
             // Not by Loop.when, which would stop the node for an error that is no Failure.
             loop.detach(completedFuture(loglet)
-                    .thenCompose(sealing -> sealing.findTail(
-                            length -> releases.endWithin(requireNonNull(chain.open()), segment, length)))
+                    .thenCompose(Loglet::findTail)
                     .handle((length, error) ->
                             error == null ? tail.complete(length) : tail.completeExceptionally(error)));
-            loop.schedule(loop.timings().sealResend(), () -> ask(segment, loglet, tail));
+            loop.schedule(loop.timings().sealResend(), () -> ask(loglet, tail));
         }
     }
 

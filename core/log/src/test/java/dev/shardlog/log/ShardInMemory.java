@@ -47,8 +47,7 @@ abstract class ShardInMemory implements LogOwner, Backend {
     }
 
     Takeover takeover() {
-        return new Takeover(
-                node, chain, reader, tuning, this, bytes -> {}, (open, segment, length) -> completedFuture(false));
+        return new Takeover(node, chain, reader, tuning, this, bytes -> {});
     }
 
     ShardLog resume(Inheritance found) {

@@ -4,7 +4,6 @@ import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 
 /**
  * One segment on one backend, seen from any node.
@@ -79,14 +78,6 @@ public interface Loglet {
      * calls may differ on unconfirmed blocks. While it cannot tell, it fails transiently and says what it waits for.
      */
     CompletableFuture<Long> findTail();
-
-    /**
-     * The same, for a caller that may know more. If the segment is sealed, and damage leaves open whether more was confirmed
-     * than is left, it ends there provided that {@code mayEndAt} agrees to that offset.
-     */
-    default CompletableFuture<Long> findTail(LongFunction<CompletableFuture<Boolean>> mayEndAt) {
-        return findTail();
-    }
 
     /**
      * Returns consecutive blocks, starting with the one that covers {@code offset}: at least one, none that starts at

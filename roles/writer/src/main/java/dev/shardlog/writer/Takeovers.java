@@ -51,7 +51,6 @@ final class Takeovers {
     private final SegmentPolicy policy;
     private final TailProbe sightings;
     private final WitnessPoll witnesses;
-    private final Takeover.Releases releases;
     private final BrokerTails brokerTails;
     private final TableBudget tables;
     private final LogOwner events;
@@ -65,7 +64,6 @@ final class Takeovers {
             SegmentPolicy policy,
             TailProbe sightings,
             WitnessPoll witnesses,
-            Takeover.Releases releases,
             TableBudget tables,
             LogOwner events) {
         this.tables = tables;
@@ -76,7 +74,6 @@ final class Takeovers {
         this.policy = policy;
         this.sightings = sightings;
         this.witnesses = witnesses;
-        this.releases = releases;
         this.brokerTails = new BrokerTails(loop, metadata);
         this.events = events;
     }
@@ -127,8 +124,8 @@ final class Takeovers {
                 Done.now()
                         .thenCompose(begun -> {
                             claim(owned, owned.wantedBytes);
-                            Takeover takeover = new Takeover(
-                                    loop, chain, chains, tuning, events, bytes -> claim(owned, bytes), releases);
+                            Takeover takeover =
+                                    new Takeover(loop, chain, chains, tuning, events, bytes -> claim(owned, bytes));
                             return chain.isRebuilding()
                                     ? takeover.rebuild(scopeOf(state, owned.number))
                                     : takeover.run(wasInDoubt && LogArchive.isKept(state) ? LogArchive.BACKEND : null);

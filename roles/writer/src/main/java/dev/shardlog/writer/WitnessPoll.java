@@ -9,7 +9,6 @@ import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.time.Duration;
@@ -65,24 +64,6 @@ final class WitnessPoll {
         loop.detach(hear(shard, false));
     }
 
-    /** The furthest note of a shard. It fails unless every witness answers. */
-    CompletableFuture<End> hearAll(int shard) {
-        return Futures.all(Witness.allIn(metadata.state()).stream()
-                        .map(node -> ask(node, List.of(shard))
-                                .thenApply(
-                                        ends -> furthest.merge(shard, new Word(ends.of(shard), node.name()), FURTHER)))
-                        .toList())
-                .thenApply(words -> words.stream().reduce(FURTHER).orElseThrow().end());
-    }
-
-    private CompletableFuture<DurableEnds> ask(Member node, List<Integer> shards) {
-        return network.call(
-                        node.address(),
-                        new Witness.Ask(node.name(), shards),
-                        loop.timings().metadataCall())
-                .thenApply(noted -> new DurableEnds().raise(noted.ends()));
-    }
-
     /** Throws what the shard waits for, if a witness that was heard knows of position {@code end}. */
     void requireNoneFrom(long end, int shard, ClusterState state, String missing) {
         Word word = furthest.get(shard);
@@ -115,10 +96,16 @@ final class WitnessPoll {
             gathering.remove(isStrict);
             for (Member node : Witness.allIn(metadata.state())) {
                 awaited++;
-                loop.after(ask(node, shards).thenAccept(ends -> take(node.name(), ends)), () -> {
-                    awaited--;
-                    judge();
-                });
+                loop.after(
+                        network.call(
+                                        node.address(),
+                                        new Witness.Ask(node.name(), shards),
+                                        loop.timings().metadataCall())
+                                .thenAccept(noted -> take(node.name(), new DurableEnds().raise(noted.ends()))),
+                        () -> {
+                            awaited--;
+                            judge();
+                        });
             }
             judgeLater();
         }

@@ -112,7 +112,6 @@ public final class Writer {
         this.sightings = new TailProbe(loop, network, shards);
         this.witnesses = new WitnessRounds(loop, network, metadata, presence.name(), own);
         this.tables = new TableBudget(shards, tuning.tableBytes());
-        WitnessPoll poll = new WitnessPoll(loop, network, metadata);
         this.takeovers = new Takeovers(
                 loop,
                 metadata,
@@ -120,8 +119,7 @@ public final class Writer {
                 tuning.log(),
                 steering,
                 sightings,
-                poll,
-                new UnreleasedTails(loop, network, metadata, presence.name(), shards, poll),
+                new WitnessPoll(loop, network, metadata),
                 tables,
                 new Events());
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);

@@ -1,5 +1,7 @@
 package dev.shardlog.documents.mapping;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.values.Unsupported;
@@ -256,7 +258,10 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
                 && !old.satisfies(field)) {
             throw nestingChange(path);
         }
-        if (old != null && !(old.satisfies(field) && indexingOf(known, old).equals(indexingOf(known, field)))) {
+        if (old != null
+                && !(old.satisfies(field)
+                        && indexingOf(known, old).equals(indexingOf(known, field))
+                        && searchNamesOf(known, old).equals(searchNamesOf(known, field)))) {
             throw Failure.invalid("mapper [" + path + "] cannot be changed"
                     + (old.type() == field.type()
                             ? ", not even by a new multi-field; add a field, or load a new index and swap an alias"
@@ -276,11 +281,21 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
         added.replace(target, field.with(field.options().asCopied()));
     }
 
-    /** What makes the terms of a field and its multi-fields, and of their searches. Fails if any of them names an analyser that the index lacks. */
+    /** By name, since what an analyser for searches does can change. */
+    private static List<String> searchNamesOf(Mapping mapping, Field field) {
+        return Stream.concat(Stream.of(field), field.fields().values().stream())
+                .map(each -> {
+                    String name = mapping.analyses().searchNameOf(each);
+                    return name.equals(requireNonNullElse(each.analyzer(), Analyses.DEFAULT)) ? "" : name;
+                })
+                .toList();
+    }
+
+    /** What makes the terms of a field and its multi-fields. Fails if any of them names an analyser that the index lacks. */
     private static List<Analysis> indexingOf(Mapping mapping, Field field) {
         List<Analysis> all = new ArrayList<>();
         if (field.type() == FieldType.TEXT || field.type() == FieldType.COMPLETION) {
-            all.add(mapping.searchAnalysisOf(field));
+            var _ = mapping.searchAnalysisOf(field);
             all.add(mapping.analysisOf(field));
         }
         Optional.ofNullable(mapping.normalizerOf(field)).ifPresent(all::add);

@@ -115,7 +115,7 @@ public record FieldOptions(
         return first.with(first.copied, first.late, shown);
     }
 
-    /** Only what a second declaration has to repeat, in one spelling. Analysers are compared by what they do. */
+    /** Only what a second declaration has to repeat, in one spelling. Analysers are compared apart. */
     FieldOptions essence(FieldType type) {
         return new FieldOptions(
                 null,

@@ -53,6 +53,10 @@ public final class AggregationParser {
         return nowMillis;
     }
 
+    String level() {
+        return level;
+    }
+
     /** The options of the {@code top_hits} so far. */
     public List<JsonNode> hitLists() {
         return hitLists;

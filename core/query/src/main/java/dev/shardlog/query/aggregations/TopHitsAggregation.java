@@ -6,6 +6,7 @@ import dev.shardlog.query.hits.FetchOptions;
 import dev.shardlog.query.hits.HitDetails;
 import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.hits.SearchHit;
+import dev.shardlog.query.hits.SourceField;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireName;
 import java.util.Comparator;
@@ -37,7 +38,9 @@ public record TopHitsAggregation(Paging page, FetchOptions fetch, int details) i
         }
         page.nestedSorts().forEach(parser.nestedSorts()::add);
         page.columns().forEach(parser.columns()::add);
-        parser.hitLists().add(body);
+        ObjectNode list = Json.object().put(SourceField.LEVEL, parser.level());
+        body.forEachEntry(list::set);
+        parser.hitLists().add(list);
         return new TopHitsAggregation(
                 page, FetchOptions.parse(body, page), parser.hitLists().size());
     }

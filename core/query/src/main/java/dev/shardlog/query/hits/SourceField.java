@@ -2,6 +2,7 @@ package dev.shardlog.query.hits;
 
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.FieldOptions;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.DateReading;
@@ -43,6 +44,9 @@ public record SourceField(
         DateReading reading,
         DateFormat stored,
         DateFormat shown) {
+    /** A member that a {@code top_hits} gets within a {@code nested} aggregation: its path. */
+    public static final String LEVEL = "level.";
+
     private static final int MAX_FIELDS = 1000;
 
     /** Those of a search's {@code fields}, and of its {@code stored_fields} that have {@code store}. */
@@ -55,8 +59,11 @@ public record SourceField(
                         Field field = parser.mapping().searchable(path);
                         return field != null
                                 && field.options().values().stored()
-                                && levelOf(parser.mapping(), path)
-                                        .equals(parser.level().path());
+                                && isStoredAt(
+                                        parser.mapping(),
+                                        path,
+                                        search.path(LEVEL)
+                                                .asString(parser.level().path()));
                     })
                     .forEach(stored::add);
         }
@@ -98,6 +105,17 @@ public record SourceField(
             }
         }
         return List.copyOf(fields.values());
+    }
+
+    /** Whether the objects of a nested field, or the root, have a path's values as their own. */
+    private static boolean isStoredAt(Mapping mapping, String path, String level) {
+        String own = levelOf(mapping, path);
+        Field field = mapping.fields().get(own);
+        FieldOptions.Nesting nesting = field == null ? null : field.options().nesting();
+        return own.equals(level)
+                || (nesting != null
+                        && ((nesting.inRoot() && level.isEmpty())
+                                || (nesting.inParent() && isStoredAt(mapping, own, level))));
     }
 
     /** The innermost nested field around a path, or an empty text. */
