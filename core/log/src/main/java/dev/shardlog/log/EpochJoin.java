@@ -104,7 +104,7 @@ final class EpochJoin {
                 boolean isBetter = further > reach
                         || (further == reach
                                 && !parts.isEmpty()
-                                && next.segment().liesWith(parts.getLast()));
+                                && next.origin().keepsPlace());
                 if (next.start() == reach || (next.start() < reach && isBetter)) {
                     append(parts, next.segment().endingAt(further));
                     reach = further;

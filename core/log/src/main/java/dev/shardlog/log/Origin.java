@@ -119,6 +119,11 @@ record Origin(SegmentId id, int follows, int blocks, long durable, Epoch epoch, 
         }
     }
 
+    /** Whether it was opened where the segment before it lay, as a roll is. A survey may place the two differently. */
+    boolean keepsPlace() {
+        return places.size() == 1;
+    }
+
     Origin durableUntil(long position) {
         return new Origin(id, follows, blocks, position, epoch, places);
     }

@@ -3,6 +3,7 @@ package dev.shardlog.log;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.ProducerId;
 import java.time.Duration;
@@ -28,6 +29,12 @@ class RollTest extends ShardInMemory {
         segments.get(next).confirm();
         assertThat(log.tail()).isEqualTo(log.next());
         return producer;
+    }
+
+    private void rebuild() {
+        chain = chain.recovering(1000, 1000, false).nextEpoch();
+        var scope = new RebuildScope(0, List.of(HERE.backend()), place -> true, Duration.ofDays(1), 0, 0);
+        resume(world.await(takeover().rebuild(scope)));
     }
 
     private SegmentId holderOf(long position) {
@@ -91,9 +98,17 @@ class RollTest extends ShardInMemory {
         append(ProducerId.issue(node));
         SegmentId next = roll();
         releaseOverBridgeTo(next);
-        chain = chain.recovering(1000, 1000, false).nextEpoch();
-        var scope = new RebuildScope(0, List.of(HERE.backend()), place -> true, Duration.ofDays(1), 0, 0);
-        resume(world.await(takeover().rebuild(scope)));
+        rebuild();
+        assertThat(holderOf(1)).isEqualTo(next);
+    }
+
+    @Test
+    void aRebuildFinishesARollThatItsSurveyPlacesOtherwiseThanTheOldSegment() {
+        append(ProducerId.issue(node));
+        SegmentId next = roll();
+        releaseOverBridgeTo(next);
+        surveyed.put(next, new Placement(List.of(new Placement.Holder("A", 0))));
+        rebuild();
         assertThat(holderOf(1)).isEqualTo(next);
     }
 }

@@ -38,6 +38,7 @@ abstract class ShardInMemory implements LogOwner, Backend {
     final Map<SegmentId, Memory> segments = new HashMap<>();
     LogTuning tuning = new LogTuning(1000, Duration.ofDays(1), 1000, 10, 1024, 256);
     Chain chain = Chain.EMPTY;
+    final Map<SegmentId, Placement> surveyed = new HashMap<>();
     long aheadMicros;
     ShardLog log = takeOver();
 
@@ -163,7 +164,7 @@ abstract class ShardInMemory implements LogOwner, Backend {
                 .filter(stored -> stored.getKey().epoch() < belowEpoch)
                 .map(stored -> new Survey.Item(
                         stored.getKey(),
-                        HERE.placement(),
+                        surveyed.getOrDefault(stored.getKey(), HERE.placement()),
                         stored.getValue().findTail().join(),
                         null))
                 .toList();
