@@ -380,7 +380,7 @@ class BrokerDamageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"receipts-a", "receipts-log-a", "0000000000000001.blocks.draft"})
+    @ValueSource(strings = {"receipts-a", "receipts-log-a", "receipts-a.draft", "0000000000000001.blocks.draft"})
     void blocksUnderANameThatIsOverwrittenOrDeletedAreRescued(String name) {
         TestAppender writer = endedInClosedFiles();
         SimDisk disk = scene.brokers.disk("A");

@@ -59,6 +59,12 @@ public interface Disk {
             return isWhole;
         }
 
+        /** Whether these four bytes can be read, and are this number, which is not 0. */
+        default boolean hasIntAt(long offset, int number) throws IOException {
+            ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES);
+            return salvage(offset, bytes) && bytes.getInt(0) == number;
+        }
+
         /** Writes all that remains in the buffer. */
         void write(long offset, ByteBuffer from) throws IOException;
 

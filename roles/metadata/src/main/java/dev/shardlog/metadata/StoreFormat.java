@@ -68,6 +68,10 @@ final class StoreFormat {
 
     private StoreFormat() {}
 
+    static boolean hasMagic(Disk.File file) throws IOException {
+        return file.hasIntAt(0, MAGIC);
+    }
+
     /** Fills an empty file, and does not sync it. */
     static void write(Disk.File file, Image image) throws IOException {
         long size = FIRST_FRAME_AT;

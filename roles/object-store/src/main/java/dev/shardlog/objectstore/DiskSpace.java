@@ -166,8 +166,10 @@ final class DiskSpace {
         if (!hasSpare && disk.freeBytes() >= reserveBytes) {
             hasSpare = true;
             try (Disk.File spare = disk.open(SPARE_FILE)) {
-                spare.write(0, ByteBuffer.allocate((int) Math.min(MAX_SPARE_BYTES, reserveBytes / 2)));
-                spare.sync();
+                if (!ObjectFile.hasMagic(spare)) {
+                    spare.write(0, ByteBuffer.allocate((int) Math.min(MAX_SPARE_BYTES, reserveBytes / 2)));
+                    spare.sync();
+                }
             } catch (Failure full) {
                 hasSpare = false;
             }

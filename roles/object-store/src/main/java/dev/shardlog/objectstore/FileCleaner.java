@@ -53,6 +53,7 @@ final class FileCleaner {
     int replace(String name, byte[] encoded) throws IOException {
         space.checkRoomForInventory(encoded.length);
         rescue(name, List.of());
+        rescue(name + ObjectFile.DRAFT, List.of());
         return InventoryFiles.replace(disk, name, encoded);
     }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The names of the files that a start finds, by kind. */
 record Folder(boolean hasRootOrSpare, Set<String> sheets, Set<String> objects) {
-    /** Deletes drafts, and moves any object out from under a name of the inventory. It blocks. */
+    /** Deletes drafts, and moves any object out from under a name of the inventory or another's draft. It blocks. */
     static Folder survey(Disk disk, FileCleaner janitor) throws IOException {
         List<String> names = disk.names();
         Set<String> sheets = new LinkedHashSet<>();
@@ -17,7 +17,12 @@ record Folder(boolean hasRootOrSpare, Set<String> sheets, Set<String> objects) {
         boolean hasRootOrSpare = false;
         for (String name : names) {
             if (name.endsWith(ObjectFile.DRAFT)) {
-                disk.delete(name);
+                ObjectFile found = openUnlisted(disk, janitor, name);
+                if (found == null || found.name().equals(name)) {
+                    disk.delete(name);
+                } else {
+                    objects.add(found.name());
+                }
             } else if (name.endsWith(ObjectFile.SUFFIX)) {
                 objects.add(name);
             } else if (name.endsWith(Inventory.SUFFIX)

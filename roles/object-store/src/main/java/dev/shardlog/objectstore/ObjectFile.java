@@ -95,6 +95,10 @@ record ObjectFile(String name, Header header, int bodyAt) {
         return new ObjectFile(name, header, both.length);
     }
 
+    static boolean hasMagic(Disk.File file) throws IOException {
+        return file.hasIntAt(0, MAGIC);
+    }
+
     /** Reads a file's header. Returns null if it is damaged. */
     static @Nullable ObjectFile open(Disk disk, String name) throws IOException {
         try (Disk.File file = disk.open(name)) {

@@ -261,4 +261,22 @@ class LastCopyTest {
         assertThatThrownBy(() -> world.await(store.nodes[0].quorums().get("a", size -> new Quorums.Range(0, size))))
                 .hasMessageContaining("no node has a sound copy");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"store.draft", "found-1.object", DiskSpace.SPARE_FILE})
+    void anObjectOutlivesANameThatItGetsJustAfterAStart(String name) {
+        store = new SimStore(1, 1);
+        world = store.world;
+        world.await(store.put(0, "a", 100));
+        store.settle();
+        String file = fileOf(0, "a");
+        SimDisk disk = store.disk(0);
+        store.restart(0, disk);
+        world.runFor(Duration.ofMillis(20));
+        disk.open(name);
+        disk.swapFiles(file, name);
+        world.runFor(Duration.ofSeconds(5));
+        store.powerCycle();
+        assertThat(world.await(store.get(0, "a"))).contains(100);
+    }
 }

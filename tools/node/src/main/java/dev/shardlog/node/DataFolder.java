@@ -9,6 +9,7 @@ import dev.shardlog.cluster.client.SeenEnds;
 import dev.shardlog.cluster.client.SeenVersion;
 import dev.shardlog.host.FolderDisk;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.node.roles.Roles;
 import dev.shardlog.recovery.NodeReport;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
@@ -31,6 +32,7 @@ import java.time.Duration;
  * seen-version       the {@link dev.shardlog.cluster.client.SeenVersion}
  * seen-ends          the {@link SeenEnds}
  * witnessed-1, -2    the {@link WitnessFiles}
+ * misplaced-*        a file of the role that the {@link TopFolder} has set aside
  * state/             the role's files
  * </pre>
  */
@@ -53,15 +55,23 @@ public final class DataFolder implements AutoCloseable {
     }
 
     public static DataFolder claim(Path folder, NodeConfig node) throws IOException {
-        Disk top = new FolderDisk(folder);
+        TopFolder top = new TopFolder(folder, Roles.preciousFiles(node.role()));
+        // To close any handle on the lock's file would release the lock, so it is looked into first.
+        boolean isLockPrecious = top.isPrecious(LOCK);
         FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
         try {
             if (lock.tryLock() == null) {
                 throw Failure.conflict("another process is using " + folder);
             }
+            if (isLockPrecious) {
+                top.setAside(LOCK);
+                lock.close();
+                return claim(folder, node);
+            }
             FolderLabel label = new FolderLabel(top, folder.toString(), node.cluster(), node.name());
             if (Files.isDirectory(folder.resolve(STATE))) {
                 label.claim(new FolderDisk(folder.resolve(STATE)));
+                top.putBack(folder.resolve(STATE));
             } else {
                 label.claim();
             }

@@ -4,7 +4,6 @@ import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.host.Credentials;
 import dev.shardlog.host.EventLoop;
-import dev.shardlog.host.FolderDisk;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.config.Secrets;
@@ -61,7 +60,7 @@ public final class Node implements AutoCloseable {
             Host main = node.newHost("main");
             // The port comes first, so that a second copy of a running node stops before it joins in its place.
             main.listen();
-            node.watchDisk(main, file.resolveSibling(config.data()));
+            node.watchDisk(main);
             main.loop()
                     .execute(() -> node.keyring.watch(main.loop(), main.loop().worker("keyring")));
             Roles.start(node, main);
@@ -69,15 +68,14 @@ public final class Node implements AutoCloseable {
                 node.serveHttp(main, new HttpServer.Limits(0, 0), ProbedHandler.NO_API);
             }
             return node;
-        } catch (IOException | RuntimeException failed) {
+        } catch (RuntimeException failed) {
             node.close();
             throw failed;
         }
     }
 
-    private void watchDisk(Host host, Path folder) throws IOException {
-        Disk scratch = new FolderDisk(folder);
-        host.loop().execute(() -> diskMonitor.start(host.loop(), scratch, config.role() != Role.INDEXER));
+    private void watchDisk(Host host) {
+        host.loop().execute(() -> diskMonitor.start(host.loop(), data.top(), config.role() != Role.INDEXER));
         host.loop().execute(() -> data.scrub(host.loop()));
     }
 

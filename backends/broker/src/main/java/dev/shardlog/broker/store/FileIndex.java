@@ -66,6 +66,10 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
         return new Header(ownId, mask, header.getInt(), header.getInt(), header.getInt(), header.get() != 0);
     }
 
+    static boolean hasMagic(Disk.File file) throws IOException {
+        return file.hasIntAt(Bytes.CRC_BYTES, MAGIC);
+    }
+
     /** Returns null unless the file was closed and its header and summary are undamaged. */
     static @Nullable FileIndex read(PageReader in, Disk.File file, long id) throws IOException {
         Header header = header(in, file, id);

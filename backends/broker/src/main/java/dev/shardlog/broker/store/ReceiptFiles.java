@@ -223,6 +223,11 @@ public final class ReceiptFiles {
                 .toList();
     }
 
+    /** Whether it is the name of what a crash has left of a {@link Disk#replace}. */
+    static boolean isDraft(String name) {
+        return name.startsWith("receipts-") && name.endsWith(".draft");
+    }
+
     /** If a data file has come to bear a receipt's name, it gets the name of {@code id} rather than be overwritten. */
     static boolean rescueBlocks(Disk disk, String name, long id) throws IOException {
         if (!holdsBlocks(disk, name)) {

@@ -96,6 +96,11 @@ final class Startup {
         for (String name : ReceiptFiles.namesOn(disk)) {
             ReceiptFiles.rescueBlocks(disk, name, id++);
         }
+        for (String name : disk.names()) {
+            if (ReceiptFiles.isDraft(name)) {
+                ReceiptFiles.rescueBlocks(disk, name, id++);
+            }
+        }
         return disk.list();
     }
 

@@ -1,20 +1,25 @@
 package dev.shardlog.node.roles;
 
+import dev.shardlog.broker.store.PreciousBlocks;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.client.OrderlyStop;
 import dev.shardlog.coordinator.Coordinator;
 import dev.shardlog.metadata.MetadataMember;
+import dev.shardlog.metadata.PreciousLog;
 import dev.shardlog.node.DataFolder;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.objectstore.ObjectStore;
+import dev.shardlog.objectstore.PreciousObjects;
 import dev.shardlog.reader.LogReader;
+import dev.shardlog.runtime.PreciousFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Which class builds each role. */
 public final class Roles {
@@ -27,6 +32,16 @@ public final class Roles {
         } else if (node.role() == Role.OBJECT_STORE) {
             ObjectStore.create(data.disk());
         }
+    }
+
+    /** Null for a role that can make all of its files again. */
+    public static @Nullable PreciousFiles preciousFiles(Role role) {
+        return switch (role) {
+            case METADATA -> new PreciousLog();
+            case BROKER -> new PreciousBlocks();
+            case OBJECT_STORE -> new PreciousObjects();
+            case COORDINATOR, WRITER, OBJECT_LOG, INDEXER -> null;
+        };
     }
 
     public static void start(Node node, Host main) {

@@ -1,0 +1,108 @@
+package dev.shardlog.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.node.config.Blueprint;
+import dev.shardlog.node.config.ClusterOptions;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A role's file swaps names with one at the top of the folder. */
+class DataFolderTest {
+    private static final String BLOCKS = "0000000000000001.blocks";
+    private static final byte[] PAGES = Arrays.copyOf("no header".getBytes(UTF_8), 16_384);
+
+    private final Blueprint blueprint = Blueprint.onLoopback(ClusterOptions.DEFAULT, null);
+
+    @TempDir
+    Path dir;
+
+    private DataFolder claim(Role role) throws IOException {
+        return DataFolder.claim(
+                dir,
+                blueprint.nodes().stream()
+                        .filter(node -> node.role() == role)
+                        .findFirst()
+                        .orElseThrow());
+    }
+
+    private void misplace(byte[] contents, String proper, String name) throws IOException {
+        Path top = dir.resolve(name);
+        if (!Files.exists(top)) {
+            Files.write(top, new byte[36]);
+        }
+        Files.move(top, Files.createDirectories(dir.resolve("state")).resolve(proper));
+        Files.write(top, contents);
+    }
+
+    private void assertAStartFinds(Role role, String proper, byte[] contents) throws IOException {
+        try (DataFolder data = claim(role)) {
+            assertThat(data.disk().list()).anySatisfy(name -> {
+                assertThat(name).endsWith(proper.substring(proper.indexOf('.')));
+                assertThat(data.state().resolve(name)).hasBinaryContent(contents);
+            });
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lock", "owner", "owner.copy", "seen-ends", "seen-ends.draft", "witnessed-1", "probe"})
+    void aStartGivesABrokerItsBlocksEvenWithoutTheirHeader(String name) throws IOException {
+        claim(Role.BROKER).close();
+        misplace(PAGES, BLOCKS, name);
+        assertAStartFinds(Role.BROKER, BLOCKS, PAGES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"METADATA, metadata.log, SLMD", "OBJECT_STORE, 1.object, SLOB"})
+    void aStartGivesOtherRolesTheirSmallFiles(Role role, String proper, String magic) throws IOException {
+        claim(role).close();
+        misplace(magic.getBytes(UTF_8), proper, "owner");
+        assertAStartFinds(role, proper, magic.getBytes(UTF_8));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"replace", "delete", "write"})
+    void aRunningNodeDestroysNoBlocks(String use) throws IOException {
+        try (DataFolder data = claim(Role.BROKER)) {
+            misplace(PAGES, BLOCKS, "small");
+            switch (use) {
+                case "replace" -> data.top().replace("small", new byte[36]);
+                case "delete" -> data.top().delete("small");
+                default -> {
+                    try (var file = data.top().open("small")) {
+                        file.write(0, ByteBuffer.allocate(36));
+                    }
+                }
+            }
+        }
+        assertAStartFinds(Role.BROKER, BLOCKS, PAGES);
+    }
+
+    @Test
+    void aMembersFileThatWasWrittenSinceIsKept() throws IOException {
+        claim(Role.METADATA).close();
+        misplace("SLMD old".getBytes(UTF_8), "metadata.log", "owner");
+        Files.writeString(dir.resolve("state/metadata.log"), "SLMD new");
+        assertAStartFinds(Role.METADATA, "metadata.log", "SLMD new".getBytes(UTF_8));
+    }
+
+    @Test
+    void anEmptiedFolderStaysEmpty() throws IOException {
+        claim(Role.BROKER).close();
+        misplace(PAGES, BLOCKS, "owner");
+        Files.delete(dir.resolve("state").resolve(BLOCKS));
+        try (DataFolder data = claim(Role.BROKER)) {
+            assertThat(data.disk().list()).isEmpty();
+        }
+    }
+}
