@@ -14,6 +14,7 @@ import dev.shardlog.log.Gap;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.reader.Fetch;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -44,13 +45,17 @@ class TwoBrokersLostTest {
         return cut;
     }
 
-    /** Returns those that take their places. */
-    private List<String> loseTwoBrokers() {
+    private List<String> declareTwoBrokersLost() {
         List<String> lost = List.of("broker-1", "broker-2");
         lost.forEach(name -> scene.cluster.node(name).kill());
         lost.forEach(name -> commit(new MemberCommand.Judge(
                 name, scene.cluster.state().members().get(name).incarnation(), Liveness.LOST)));
-        return lost.stream()
+        return lost;
+    }
+
+    /** Returns those that take their places. */
+    private List<String> loseTwoBrokers() {
+        return declareTwoBrokersLost().stream()
                 .map(name -> scene.cluster.add(Role.BROKER, BROKERS))
                 .toList();
     }
@@ -284,6 +289,33 @@ class TwoBrokersLostTest {
                 .containsExactly(4L);
         long next = scene.call(0).await().position();
         reader.follow();
+        scene.until("the reader is past the gap", () -> reader.hasReached(Map.of(0, next + 1)));
+    }
+
+    @Test
+    @KnownBug(id = "hang-642", failsWith = "came back with an empty disk")
+    void aShardGoesOnIfItsLostBrokersAreStartedAgainOnEmptyDisks() {
+        scene.call(0).await();
+        scene.runMillis(100);
+        scene.cluster.node(first).kill();
+        List<String> lost = declareTwoBrokersLost();
+        scene.runMillis(10_000);
+        lost.forEach(name -> scene.cluster.start(name, new SimDisk(scene.world.random())));
+
+        assertGoesOnAfterAGapFrom(scene, 1);
+    }
+
+    static void assertGoesOnAfterAGapFrom(Scene scene, long end) {
+        scene.runMillis(30_000);
+        assertThat(scene.shard(0).isOpen())
+                .as(
+                        "the writer waits for %s",
+                        scene.cluster.condition(scene.owner(0)).waitingFor())
+                .isTrue();
+        long next = end + Gap.AFTER_LOST_BROKERS;
+        assertThat(scene.shard(0).chain().gaps()).containsExactly(new Gap(end, next));
+        assertThat(scene.call(0).await().position()).isEqualTo(next);
+        SimConsumer reader = scene.clients.consumer("reader", true).follow();
         scene.until("the reader is past the gap", () -> reader.hasReached(Map.of(0, next + 1)));
     }
 }
