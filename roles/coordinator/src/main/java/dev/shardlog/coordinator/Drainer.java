@@ -48,6 +48,7 @@ final class Drainer {
     private final Metadata metadata;
     private final Function<String, Backend> backends;
     private final DrainRoom room;
+    private final StoreRoom store;
 
     /** By shard, when its copy began. */
     private final Map<Integer, Long> copying = new HashMap<>();
@@ -66,8 +67,10 @@ final class Drainer {
         this.turns = new DrainTurns(loop, name);
         this.metadata = metadata;
         this.backends = backends;
+        this.store = new StoreRoom(loop);
         this.room = new DrainRoom(loop, metadata, conditions -> {
             turns.hear(conditions);
+            store.hear(metadata.state(), conditions);
             run();
         });
     }
@@ -127,20 +130,23 @@ final class Drainer {
         Set<String> avoided = new HashSet<>(room.crampedIn(drain.to()));
         avoided.addAll(doubtful.getOrDefault(drain.to(), Set.of()));
         Optional<Placement> placement = backends.apply(drain.to()).placeAvoiding(shard, avoided);
+        long spareBytes = LogArchive.covers(metadata.state(), drain.to()) ? requireNonNull(segment.end()).bytes() : 0;
         if (placement.isEmpty()) {
             trouble = "backend '" + drain.to() + "' to take a drain's copies";
             turns.failed(copying.values());
+        } else if (!store.fits(spareBytes)) {
+            trouble = store.lacking(spareBytes).orElse(trouble);
         } else if (copying.putIfAbsent(shard, loop.nowNs()) == null) {
             Destination to = new Destination(drain.to(), placement.get());
             SegmentId id = Chain.copyId(shard, copies + 1);
             LongSupplier rate = () -> rateOfOneCopy(segment.backend(), drain.to());
             loop.when(
-                    requireFit(to)
+                    store.reserve(spareBytes, requireFit(to)
                             .thenCompose(fit -> metadata.commit(new CopyCommand.BeginCopy(id)))
                             .thenCompose(granted -> SegmentCopy.run(loop, memory, backends, segment, id, to, rate))
                             .thenCompose(copied -> requireFit(to))
                             .thenCompose(fit -> spare(segment, id, to))
-                            .thenCompose(spared -> adopt(segment, id, to, to.placement(), spared)),
+                            .thenCompose(spared -> adopt(segment, id, to, to.placement(), spared))),
                     adopted -> {
                         trouble = "";
                         turns.forgetFailures();

@@ -112,15 +112,44 @@ final class SparePacksTest {
     }
 
     /** A member that only reports its room stands in for the bundled store. */
+    private static Membership storeIn(Scene scene) {
+        SimCluster.Running process = scene.cluster.attach("store");
+        return new Membership(
+                process.node(),
+                process.metadata(),
+                new Member("store", Role.OBJECT_STORE, "a", "", process.node().address(), "", 0, Registry.Liveness.UP));
+    }
+
+    @Test
+    void aDrainBeginsNoMoreCopiesThanFitInTheStore() {
+        Scene scene = new Scene(1, new SimCluster.Shape(4, 3, 1, 1, 3, 1, 1, Duration.ofHours(1)), OBJECTS);
+        scene.cluster.state().shardNumbers().forEach(shard -> scene.call(shard).await());
+        archiving(scene).switchTo(BROKERS);
+        long all = scene.cluster.state().endedBytesOn(OBJECTS);
+        Membership store = storeIn(scene);
+        store.report(new Condition("", Map.of(Condition.FREE_BYTES, all / 8, Condition.STORED_BYTES, 10L << 30)));
+        scene.runMillis(15_000);
+        drainToBrokers(scene);
+        scene.runMillis(10_000);
+        assertThat(copiesBegun(scene)).as("with room for half a segment").isZero();
+        assertThat(scene.cluster.trouble().toString()).contains("room in the bundled store");
+
+        store.report(new Condition("", Map.of(Condition.FREE_BYTES, all * 3 / 8, Condition.STORED_BYTES, 10L << 30)));
+        scene.runMillis(4000);
+        assertThat(copiesBegun(scene)).as("with room for one and a half").isOne();
+        scene.until("the drain", () -> !scene.cluster.state().isInUse(OBJECTS));
+        assertThat(scene.verify()).isEqualTo(4);
+    }
+
+    private static long copiesBegun(Scene scene) {
+        return scene.cluster.state().shards().stream().filter(shard -> shard.chain().copies() > 0).count();
+    }
+
     @Test
     void aDrainLeavesAStoreThatIsNearlyFull() {
         Scene scene = written(OBJECTS, 0);
         scene.switchTo(BROKERS);
-        SimCluster.Running process = scene.cluster.attach("store");
-        Membership store = new Membership(
-                process.node(),
-                process.metadata(),
-                new Member("store", Role.OBJECT_STORE, "a", "", process.node().address(), "", 0, Registry.Liveness.UP));
+        Membership store = storeIn(scene);
         store.report(new Condition("", Map.of(Condition.FREE_BYTES, 0L, Condition.STORED_BYTES, 10L << 30)));
         scene.runMillis(15_000);
         drainToBrokers(scene);

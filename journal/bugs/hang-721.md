@@ -1,0 +1,13 @@
+# hang-721: a drain filled a nearly full bundled store, and moved nothing
+
+**Fixed** in 0.6.0. **Found by** a tester, a model. [hang-675](hang-675.md)'s fix made it possible.
+
+**How it showed.** With room for one of four segments, a drain to brokers filled the store, was refused, and began again.
+
+**Cause.** The spare copies of up to eight segments were made at once, whatever the room.
+
+**Fix.** The coordinator begins a copy only if the store has room for it beside those under way (`StoreRoom`). If not even one fits, it says how much it needs.
+
+**Cost.** A copy's room stays reserved for 7 s after it ends, so a drain is slower in a cramped store. A segment that a takeover ended has no recorded size, and reserves nothing.
+
+**Test.** `SparePacksTest.aDrainBeginsNoMoreCopiesThanFitInTheStore` fails without the fix.
