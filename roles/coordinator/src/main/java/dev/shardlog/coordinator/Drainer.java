@@ -130,7 +130,9 @@ final class Drainer {
         Set<String> avoided = new HashSet<>(room.crampedIn(drain.to()));
         avoided.addAll(doubtful.getOrDefault(drain.to(), Set.of()));
         Optional<Placement> placement = backends.apply(drain.to()).placeAvoiding(shard, avoided);
-        long spareBytes = LogArchive.covers(metadata.state(), drain.to()) ? requireNonNull(segment.end()).bytes() : 0;
+        long spareBytes = LogArchive.covers(metadata.state(), drain.to())
+                ? requireNonNull(segment.end()).bytes()
+                : 0;
         if (placement.isEmpty()) {
             trouble = "backend '" + drain.to() + "' to take a drain's copies";
             turns.failed(copying.values());
@@ -141,12 +143,15 @@ final class Drainer {
             SegmentId id = Chain.copyId(shard, copies + 1);
             LongSupplier rate = () -> rateOfOneCopy(segment.backend(), drain.to());
             loop.when(
-                    store.reserve(spareBytes, requireFit(to)
-                            .thenCompose(fit -> metadata.commit(new CopyCommand.BeginCopy(id)))
-                            .thenCompose(granted -> SegmentCopy.run(loop, memory, backends, segment, id, to, rate))
-                            .thenCompose(copied -> requireFit(to))
-                            .thenCompose(fit -> spare(segment, id, to))
-                            .thenCompose(spared -> adopt(segment, id, to, to.placement(), spared))),
+                    store.reserve(
+                            spareBytes,
+                            requireFit(to)
+                                    .thenCompose(fit -> metadata.commit(new CopyCommand.BeginCopy(id)))
+                                    .thenCompose(
+                                            granted -> SegmentCopy.run(loop, memory, backends, segment, id, to, rate))
+                                    .thenCompose(copied -> requireFit(to))
+                                    .thenCompose(fit -> spare(segment, id, to))
+                                    .thenCompose(spared -> adopt(segment, id, to, to.placement(), spared))),
                     adopted -> {
                         trouble = "";
                         turns.forgetFailures();

@@ -40,8 +40,9 @@ final class StoreRoom {
     Optional<String> lacking(long bytes) {
         return reservedBytes > 0
                 ? Optional.empty()
-                : Optional.of("%d MiB of room in the bundled store for a drain's copy; add space, shorten the retention, or set archive=off"
-                        .formatted(Math.ceilDiv(bytes, 1 << 20)));
+                : Optional.of(
+                        "%d MiB of room in the bundled store for a drain's copy; add space, shorten the retention, or set archive=off"
+                                .formatted(Math.ceilDiv(bytes, 1 << 20)));
     }
 
     <T> CompletableFuture<T> reserve(long bytes, CompletableFuture<T> copy) {

@@ -21,6 +21,7 @@ import dev.shardlog.indexer.upkeep.SnapshotScrubber;
 import dev.shardlog.indexer.upkeep.Snapshots;
 import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -292,7 +294,26 @@ final class HostedPartition {
             return opening;
         }
         Lag lag = replica.lag();
-        return lag.hasCaughtUp() && !lag.isLagging() ? "" : "catching up with the log for partition " + partition.id();
+        return lag.hasCaughtUp() && !lag.isLagging()
+                ? ""
+                : "catching up with the log for partition " + partition.id() + readFailure();
+    }
+
+    private String readFailure() {
+        return partition.shards().stream()
+                .flatMap(shard ->
+                        around
+                                .log()
+                                .failureOf(shard)
+                                .map(why -> ", but shard " + shard + " cannot be read: " + why)
+                                .stream())
+                .findFirst()
+                .orElse("");
+    }
+
+    /** Completes once a restart would keep all that it has applied. */
+    CompletableFuture<Done> commit() {
+        return replica == null ? Done.now() : replica.commit().thenApply(positions -> Done.DONE);
     }
 
     Condition.Copy report(ClusterState state, boolean warm) {

@@ -11,6 +11,7 @@ import dev.shardlog.reader.AskProgress;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -143,6 +144,11 @@ final class HostedPartitions {
                 .mapToLong(copy -> copy.applied(shard))
                 .max()
                 .orElse(0);
+    }
+
+    CompletableFuture<Done> commit() {
+        return Futures.all(hosted.values().stream().map(HostedPartition::commit).toList())
+                .thenApply(all -> Done.DONE);
     }
 
     AskProgress.Report progress(List<Integer> shards) {

@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.backends.CommitReplicas;
 import dev.shardlog.cluster.client.ArchiveWaits;
 import dev.shardlog.cluster.detour.NodeDetourServer;
 import dev.shardlog.documents.mapping.Mappings;
@@ -186,6 +187,7 @@ public final class Indexer {
                 AskProgress.class,
                 asked -> CompletableFuture.completedFuture(hosted.progress(warm ? asked.shards() : List.of())));
         served.serve(AskApplied.class, asked -> CompletableFuture.completedFuture(hosted.applied(asked.shard())));
+        network.serve(CommitReplicas.class, asked -> hosted.commit());
         // An outcome may rest on a field that the asking gateway has not heard of yet.
         ArchiveWaits archive = new ArchiveWaits(loop, metadata);
         served.serve(

@@ -257,7 +257,7 @@ public final class SimCluster {
             case WRITER -> parts.startWriter(servesHttp ? 16 : 1, tableBytes, witness);
             case BROKER -> parts.startBroker(backend);
             case OBJECT_LOG -> parts.startObjectLog(strayBuckets.getOrDefault(name, bucket), backend);
-            case INDEXER -> parts.startIndexer(bucket);
+            case INDEXER -> parts.startIndexer(strayBuckets.getOrDefault(name, bucket));
             case OBJECT_STORE -> throw new IllegalArgumentException(role.label() + " is not simulated");
         }
         if (servesHttp && (role == Role.WRITER || role == Role.INDEXER)) {

@@ -66,6 +66,7 @@ class BucketMoveTest {
     private CompletableFuture<Done> move(SimBucket source, SimBucket target, boolean acceptsLoss) {
         return new BucketMove(
                         operator.node(),
+                        operator.node().network(),
                         operator.metadata(),
                         backend -> source.view(operator.node()),
                         backend -> target.view(operator.node()),
@@ -408,9 +409,15 @@ class BucketMoveTest {
         Named second = new Named(fresh.view(operator.node()), List.of("second"));
         scene.call(0).await();
         for (List<Named> way : List.of(List.of(first, second), List.of(second, first))) {
-            scene.world.await(
-                    new BucketMove(operator.node(), operator.metadata(), way.getFirst(), way.getLast(), FORMATS, false)
-                            .run());
+            scene.world.await(new BucketMove(
+                            operator.node(),
+                            operator.node().network(),
+                            operator.metadata(),
+                            way.getFirst(),
+                            way.getLast(),
+                            FORMATS,
+                            false)
+                    .run());
             ClusterState state = operator.metadata().state();
             assertThat(way)
                     .map(each -> BucketRecord.wasLeft(state, each.addresses()))
@@ -464,14 +471,18 @@ class BucketMoveTest {
     }
 
     private static void move(Scene shop, SimBucket from, SimBucket to) {
-        SimCluster.Running mover = shop.cluster.attach("mover");
+        move(shop, shop.cluster.attach("mover"), from, to, false);
+    }
+
+    static void move(Scene shop, SimCluster.Running mover, SimBucket from, SimBucket to, boolean acceptsLoss) {
         shop.world.await(new BucketMove(
                         mover.node(),
+                        mover.node().network(),
                         mover.metadata(),
                         backend -> from.view(mover.node()),
                         backend -> to.view(mover.node()),
                         FORMATS,
-                        false)
+                        acceptsLoss)
                 .run());
     }
 
@@ -488,6 +499,7 @@ class BucketMoveTest {
                         method.getName().equals("endpoints") ? endpoints : method.invoke(right, arguments));
         BucketMove move = new BucketMove(
                 operator.node(),
+                operator.node().network(),
                 operator.metadata(),
                 backend -> both,
                 backend -> fresh.view(operator.node()),

@@ -142,7 +142,9 @@ final class SparePacksTest {
     }
 
     private static long copiesBegun(Scene scene) {
-        return scene.cluster.state().shards().stream().filter(shard -> shard.chain().copies() > 0).count();
+        return scene.cluster.state().shards().stream()
+                .filter(shard -> shard.chain().copies() > 0)
+                .count();
     }
 
     @Test

@@ -26,6 +26,14 @@ public final class AcceptedLosses {
         return ids.array();
     }
 
+    /** Whether one of a shard's segments with such a loss ends after the position {@code from}, and no later than {@code to}. */
+    public static boolean endBetween(ClusterState state, int shard, long from, long to) {
+        return state.shard(shard).chain().segments().reversed().stream()
+                .takeWhile(segment -> segment.endPosition().orElse(Long.MAX_VALUE) > from)
+                .anyMatch(segment -> segment.endPosition().orElse(Long.MAX_VALUE) <= to
+                        && include(state, segment.backend(), segment.storedAs()));
+    }
+
     static boolean include(ClusterState state, String backend, SegmentId segment) {
         Stored stored = state.values().get(keyOf(backend));
         ByteBuffer ids = ByteBuffer.wrap(stored == null ? new byte[0] : stored.bytes());

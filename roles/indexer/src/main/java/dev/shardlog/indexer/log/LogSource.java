@@ -11,8 +11,10 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -59,6 +61,11 @@ public interface LogSource {
     /** A hint that someone waits for a write that is already in the log. */
     default void hurry(int shard) {}
 
+    /** Why the latest {@link #read} of a shard failed, if it did. */
+    default Optional<String> failureOf(int shard) {
+        return Optional.empty();
+    }
+
     /** What it has counted, for the node's report. */
     default Map<String, Long> figures() {
         return Map.of();
@@ -68,9 +75,22 @@ public interface LogSource {
     static LogSource of(Loop loop, Network network, Metadata metadata, String name, LogReader reader) {
         RelayedReader tail = new RelayedReader(loop, network, reader, new Relays(loop, metadata, name));
         return new LogSource() {
+            private final Map<Integer, String> failures = new HashMap<>();
+
             @Override
             public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
-                return sliceOf(tail.read(shard, from, maxBytes), shard, from);
+                return sliceOf(tail.read(shard, from, maxBytes), shard, from).whenComplete((slice, error) -> {
+                    if (error == null) {
+                        failures.remove(shard);
+                    } else {
+                        failures.put(shard, Failure.of(error).getMessage());
+                    }
+                });
+            }
+
+            @Override
+            public Optional<String> failureOf(int shard) {
+                return Optional.ofNullable(failures.get(shard));
             }
 
             @Override

@@ -13,6 +13,7 @@ import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.SnapshotPointers;
+import dev.shardlog.cluster.backends.AcceptedLosses;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.indexer.replica.Replica;
 import dev.shardlog.indexer.resources.IndexerContext;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -129,7 +131,8 @@ public final class Snapshots {
                 replica.lag().isLagging() ? replica.lag().stalenessMillis() : 0);
         // A split or a join of partitions waits for the first snapshots of the new ones.
         urgent = Lineage.of(replica.store(), current) == Lineage.LEADS
-                || (current == null && state.layout().isBuilding(partition.id()));
+                || (current == null && state.layout().isBuilding(partition.id()))
+                || hasLastCopy(state, covered, replica.applied());
         wantedAsSeed = isOlderThanBuild(state.layout(), replica, covered);
         boolean useful = isDamaged() || urgent || !Arrays.equals(replica.applied(), covered);
         if (useful) {
@@ -147,6 +150,13 @@ public final class Snapshots {
                 && loop.hasElapsed(waitingSinceNs, waitBeforeUpload(state, periodMillis))) {
             upload(replica);
         }
+    }
+
+    /** Whether it has applied writes that neither the snapshot nor the log has. */
+    private boolean hasLastCopy(ClusterState state, long[] covered, long[] applied) {
+        return IntStream.range(0, covered.length)
+                .anyMatch(slot ->
+                        AcceptedLosses.endBetween(state, partition.shards().get(slot), covered[slot], applied[slot]));
     }
 
     /** New partitions start from this one's snapshot, and each of their copies would have to replay all that it lacks. */

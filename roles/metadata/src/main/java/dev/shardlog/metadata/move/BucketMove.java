@@ -9,18 +9,22 @@ import dev.shardlog.bucket.BucketLabel;
 import dev.shardlog.bucket.MoveMarks;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.cluster.backends.AcceptedLosses;
 import dev.shardlog.cluster.backends.BackendRegistry;
 import dev.shardlog.cluster.backends.BucketRecord;
+import dev.shardlog.cluster.backends.CommitReplicas;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -41,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The metadata gets labels that no bucket has, so a node that starts or joins from then on uses neither.
  *   <li>Each earlier incarnation is fenced, in the metadata and in the old bucket.
- *   <li>The objects are copied, and the copy is compared with the chains.
+ *   <li>The objects are copied, and the copy is compared with the chains. If it lacks anything, indexers commit what they have applied.
  *   <li>Both buckets get {@link MoveMarks}, for a recovery that has nothing else.
  *   <li>The new bucket gets labels of its own, and one commit records them.
  * </ol>
@@ -54,6 +58,7 @@ public final class BucketMove {
 
     private static final int ATTEMPTS = 10;
     private static final Duration PAUSE = Duration.ofMillis(500);
+    private static final Duration COMMIT_PATIENCE = Duration.ofSeconds(30);
 
     /** The cluster's folders in one bucket. */
     public interface Folders {
@@ -97,6 +102,7 @@ public final class BucketMove {
     private record Closed(List<Label> labels, ClusterState state) {}
 
     private final Loop loop;
+    private final Network network;
     private final Metadata metadata;
     private final Folders source;
     private final Folders target;
@@ -108,8 +114,15 @@ public final class BucketMove {
 
     /** @param acceptsLoss whether to finish although part of the log cannot be found */
     public BucketMove(
-            Loop loop, Metadata metadata, Folders source, Folders target, Formats formats, boolean acceptsLoss) {
+            Loop loop,
+            Network network,
+            Metadata metadata,
+            Folders source,
+            Folders target,
+            Formats formats,
+            boolean acceptsLoss) {
         this.loop = loop;
+        this.network = network;
         this.metadata = metadata;
         this.source = source;
         this.target = target;
@@ -207,8 +220,11 @@ public final class BucketMove {
     /** Only a listing leads to a pack or a window, and any listing may lack it. */
     private CompletableFuture<Done> complete(List<Label> labels, int attempts) {
         return retry(() -> metadata.sync().thenCompose(state -> audit(labels))).thenCompose(lacking -> {
-            if (lacking.isEmpty() || (attempts == 0 && acceptsLoss)) {
+            if (lacking.isEmpty()) {
                 return Done.now();
+            }
+            if (attempts == 0 && acceptsLoss) {
+                return retry(metadata::sync).thenCompose(this::commitReplicas);
             }
             if (attempts == 0) {
                 throw Failure.unknown(
@@ -219,6 +235,40 @@ public final class BucketMove {
                     .thenCompose(done -> copy.pass(BucketMove::isStillWritten))
                     .thenCompose(done -> complete(labels, attempts - 1));
         });
+    }
+
+    /** A restart follows the move, and an indexer could not replay the lost part. */
+    private CompletableFuture<Done> commitReplicas(ClusterState state) {
+        return Futures.all(state.layout()
+                        .all()
+                        .filter(partition -> lackingByBackend.values().stream()
+                                .flatMap(Set::stream)
+                                .anyMatch(segment -> partition.has(segment.shard())))
+                        .flatMap(partition -> keepersOf(state, partition))
+                        .distinct()
+                        .map(this::commitOn)
+                        .toList())
+                .thenApply(all -> Done.DONE);
+    }
+
+    /** One that is down may only be paused or cut off, so it counts unless another replica is up. */
+    private static Stream<Member> keepersOf(ClusterState state, Partition partition) {
+        List<Member> holders = partition.holders().stream()
+                .flatMap(name -> Stream.ofNullable(state.members().get(name)))
+                .filter(holder -> holder.liveness() != Registry.Liveness.LOST)
+                .toList();
+        boolean isServed = holders.stream()
+                .anyMatch(holder -> holder.up() && partition.replicas().contains(holder.name()));
+        return holders.stream().filter(holder -> holder.up() || !isServed);
+    }
+
+    private CompletableFuture<Done> commitOn(Member indexer) {
+        return network.call(indexer.address(), new CommitReplicas(), COMMIT_PATIENCE)
+                .exceptionally(error -> {
+                    throw Failure.unknown(
+                            indexer.name() + " may have the last copy of lost writes, and has not saved them: "
+                                    + Failure.of(error).getMessage() + ". Start it if it is down, or declare it lost.");
+                });
     }
 
     private CompletableFuture<List<String>> audit(List<Label> labels) {

@@ -84,7 +84,7 @@ public final class MoveBucketCommand extends CliCommand {
             loop.execute(() -> {
                 MetadataClient metadata = new MetadataClient(
                         loop, network, List.copyOf(config.metadata().values()));
-                BucketMove move = new BucketMove(loop, metadata, source, target, FORMATS, acceptsLoss);
+                BucketMove move = new BucketMove(loop, network, metadata, source, target, FORMATS, acceptsLoss);
                 loop.every(PROGRESS_PERIOD, () -> out.printf("  %,d bytes are copied%n", move.copiedBytes()));
                 loop.when(move.run(), done -> copied.complete(move.copiedBytes()), copied::completeExceptionally);
             });
