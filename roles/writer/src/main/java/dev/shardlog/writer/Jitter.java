@@ -32,6 +32,7 @@ final class Jitter {
     private final ArrayDeque<Knock> hiccups = new ArrayDeque<>();
 
     private Duration allowance = Duration.ZERO;
+ private long lateNs = Long.MIN_VALUE;
 
     Jitter(Loop loop) {
         this.loop = loop;
@@ -43,7 +44,8 @@ final class Jitter {
             return;
         }
         Knock knock = new Knock(sentNs, loop.awakeNs());
-        Knock slowest = ongoing.get(server);
+        lateNs = knock.tookNs() > ordinaryNs() ? knock.answeredNs() : lateNs;
+ Knock slowest = ongoing.get(server);
         if (knock.tookNs() > (slowest == null ? ordinaryNs() : slowest.tookNs())) {
             ongoing.put(server, knock);
         } else if (slowest != null && sentNs >= slowest.answeredNs() && knock.tookNs() < slowest.tookNs() / 2) {
@@ -54,10 +56,16 @@ final class Jitter {
 
     void failed(String server) {
         failedNs.put(server, loop.awakeNs());
+ lateNs = loop.awakeNs();
         ongoing.remove(server);
     }
 
-    boolean hasHiccups() {
+    /** Whether a knock has been late, or has failed, since a reading of {@link Loop#awakeNs}. */
+ boolean wasLateSince(long awakeNs) {
+ return lateNs >= awakeNs;
+ }
+
+ boolean hasHiccups() {
         forgetOld();
         return !hiccups.isEmpty();
     }

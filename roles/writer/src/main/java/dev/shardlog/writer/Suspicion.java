@@ -12,14 +12,16 @@ final class Suspicion {
 
     private final Loop loop;
     private final boolean mayBeHiccup;
-    private long inTimeNs;
+    private final long sinceNs;
+ private long inTimeNs;
     private int doubt = 2 * SLOW_WEIGHT;
 
     /** @param mayBeHiccup whether knocks were late too, so that a node may only have been short of CPU */
     Suspicion(Loop loop, boolean mayBeHiccup) {
         this.loop = loop;
         this.mayBeHiccup = mayBeHiccup;
-        this.inTimeNs = loop.awakeNs();
+        this.sinceNs = loop.awakeNs();
+ this.inTimeNs = sinceNs;
     }
 
     /**
@@ -37,7 +39,7 @@ final class Suspicion {
     }
 
     /** Whether no hiccup explains the verdict, or no probe has been in time for so long. */
-    boolean isConfirmed(Duration patience) {
-        return !mayBeHiccup || loop.hasBeenAwake(inTimeNs, patience);
+    boolean isConfirmed(Duration patience, Jitter jitter) {
+ return !mayBeHiccup || loop.hasBeenAwake(inTimeNs, patience) || (loop.hasBeenAwake(sinceNs, patience) && !jitter.wasLateSince(sinceNs - patience.toNanos()));
     }
 }

@@ -117,6 +117,7 @@ class UnreleasedTailTest {
         var sent = scene.call(0).sendTo(writer);
         scene.until("the release", sent::isDone);
         cluster.node(writer).kill();
+        scene.runMillis(1000);
         SimDisk notes = cluster.witnessFolder(cluster.node(writer).disk());
         notes.list().forEach(notes::loseFile);
         loseTheBlockAndRestart(cluster.names());
