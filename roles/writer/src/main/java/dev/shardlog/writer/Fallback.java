@@ -130,7 +130,8 @@ final class Fallback {
      * that was left while knocks were late too is blamed only once it has passed no probe for a while.
      */
     boolean isToBlame(String backend) {
-        return !health.trusts(backend) && suspicionOf(backend).isConfirmed(longestProbeOf(backend), contacts.jitterOf(backend));
+        return !health.trusts(backend)
+                && suspicionOf(backend).isConfirmed(longestProbeOf(backend), contacts.jitterOf(backend));
     }
 
     /** How often a trusted backend has become suspect. */

@@ -32,7 +32,7 @@ final class Jitter {
     private final ArrayDeque<Knock> hiccups = new ArrayDeque<>();
 
     private Duration allowance = Duration.ZERO;
- private long lateNs = Long.MIN_VALUE;
+    private long lateNs = Long.MIN_VALUE;
 
     Jitter(Loop loop) {
         this.loop = loop;
@@ -45,7 +45,7 @@ final class Jitter {
         }
         Knock knock = new Knock(sentNs, loop.awakeNs());
         lateNs = knock.tookNs() > ordinaryNs() ? knock.answeredNs() : lateNs;
- Knock slowest = ongoing.get(server);
+        Knock slowest = ongoing.get(server);
         if (knock.tookNs() > (slowest == null ? ordinaryNs() : slowest.tookNs())) {
             ongoing.put(server, knock);
         } else if (slowest != null && sentNs >= slowest.answeredNs() && knock.tookNs() < slowest.tookNs() / 2) {
@@ -56,16 +56,16 @@ final class Jitter {
 
     void failed(String server) {
         failedNs.put(server, loop.awakeNs());
- lateNs = loop.awakeNs();
+        lateNs = loop.awakeNs();
         ongoing.remove(server);
     }
 
     /** Whether a knock has been late, or has failed, since a reading of {@link Loop#awakeNs}. */
- boolean wasLateSince(long awakeNs) {
- return lateNs >= awakeNs;
- }
+    boolean wasLateSince(long awakeNs) {
+        return lateNs >= awakeNs;
+    }
 
- boolean hasHiccups() {
+    boolean hasHiccups() {
         forgetOld();
         return !hiccups.isEmpty();
     }

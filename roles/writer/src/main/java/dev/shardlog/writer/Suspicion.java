@@ -13,7 +13,7 @@ final class Suspicion {
     private final Loop loop;
     private final boolean mayBeHiccup;
     private final long sinceNs;
- private long inTimeNs;
+    private long inTimeNs;
     private int doubt = 2 * SLOW_WEIGHT;
 
     /** @param mayBeHiccup whether knocks were late too, so that a node may only have been short of CPU */
@@ -21,7 +21,7 @@ final class Suspicion {
         this.loop = loop;
         this.mayBeHiccup = mayBeHiccup;
         this.sinceNs = loop.awakeNs();
- this.inTimeNs = sinceNs;
+        this.inTimeNs = sinceNs;
     }
 
     /**
@@ -40,6 +40,8 @@ final class Suspicion {
 
     /** Whether no hiccup explains the verdict, or no probe has been in time for so long. */
     boolean isConfirmed(Duration patience, Jitter jitter) {
- return !mayBeHiccup || loop.hasBeenAwake(inTimeNs, patience) || (loop.hasBeenAwake(sinceNs, patience) && !jitter.wasLateSince(sinceNs - patience.toNanos()));
+        return !mayBeHiccup
+                || loop.hasBeenAwake(inTimeNs, patience)
+                || (loop.hasBeenAwake(sinceNs, patience) && !jitter.wasLateSince(sinceNs - patience.toNanos()));
     }
 }

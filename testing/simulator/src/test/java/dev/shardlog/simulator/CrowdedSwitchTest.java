@@ -122,19 +122,22 @@ class CrowdedSwitchTest {
     }
 
     @Test
- void anEarlierHiccupExcusesNoStoreThatPassesOnlyProbes() {
-   Scene scene = new Scene(1, ONE_OF_EACH, BROKERS);
-   load(scene);
-   scene.cluster.node("object-log-1").cpu().occupy(Duration.ofMillis(300).toNanos());
-   scene.runMillis(5000);
-   scene.cluster.bucket().hold(call -> scene.cluster.state().shards().stream().anyMatch(shard -> shard.backend().equals(OBJECTS)));
-   orderGuarded(scene, OBJECTS);
+    void anEarlierHiccupExcusesNoStoreThatPassesOnlyProbes() {
+        Scene scene = new Scene(1, ONE_OF_EACH, BROKERS);
+        load(scene);
+        scene.cluster.node("object-log-1").cpu().occupy(Duration.ofMillis(300).toNanos());
+        scene.runMillis(5000);
+        scene.cluster
+                .bucket()
+                .hold(call -> scene.cluster.state().shards().stream()
+                        .anyMatch(shard -> shard.backend().equals(OBJECTS)));
+        orderGuarded(scene, OBJECTS);
 
-   scene.runMillis(12_000);
-   assertThat(plan(scene).phase()).isEqualTo(Plan.Phase.ROLLED_BACK);
- }
+        scene.runMillis(12_000);
+        assertThat(plan(scene).phase()).isEqualTo(Plan.Phase.ROLLED_BACK);
+    }
 
- @Test
+    @Test
     void theGuardRollsBackADeadStoreOnFullCores() {
         Scene scene = new Scene(1, TWO_OF_EACH, BROKERS);
         load(scene);
