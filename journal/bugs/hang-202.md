@@ -44,3 +44,19 @@ In one run of `feed-flood.json` on those cores no query failed, and nothing was 
 
 **Tests.** These fail without the fix: all of `ResendStormTest`, `FeedPacingTest.theResendsOfPacedProducersDoNotMultiplyTheLoad` and `tillsPassFeedsOfSmallEntriesAndAllIsNormalSoonAfterwards`, and two of `SurgeQueueTest`'s heavy loads.
 The shared room and the turns for a writer's memory have no test of their own.
+
+## The whole scenario
+
+`storefront-half.json` ran three times on 32 cores of its own, in turn with `2984f420`. One run of the old build was starved by its host, and is left out. Every switch finished.
+
+| | `2984f420` | `3b05315e` |
+|---|---|---|
+| Attempts for a write | 1.43, 1.45 | 1.01, 1.05, 1.02 |
+| Tills' p99, s | 7.8, 10.1 | 0.4, 3.2, 2.0 |
+| Feeds' p99, s | 9.7, 10.2 | 3.9, 10.5, 5.8 |
+| The slowest answer, s | 3.0, 3.0 | 1.8, 2.1, 2.0 |
+| The worst shard's p99 on the way there, s | 0.7, 0.9 | **3.8, 15.6, 8.7** |
+| The same on the way back | 10.3, 10.8 | 4.7, 10.9, 9.8 |
+| Failed queries, % | 1.6, 1.8 | **5.6, 5.9, 7.4** |
+
+So the storm has ended, but the first switch's waits and the failed queries are still worse than they were. Neither has been traced.
