@@ -12,3 +12,5 @@ No `Shortfall` is recorded, so the next `recover` knows of no loss.
 
 **A rejected draft,** never run, ended the segment before the block. That gives up every sound write in the rest of the segment.
 A fix needs a gap inside a segment, which a chain cannot express, and a producer table that is rebuilt across it.
+
+**Fixed in part.** The second `recover` printed "Every acknowledged write is kept", although it reads no log. It now says that no loss is known, and that the log has not been read.

@@ -122,7 +122,7 @@ abstract class RecoverFixture {
             shell("rm -r " + node + "/data");
         }
         shell("rm -r metadata-1/data && cp -r old metadata-1/data");
-        assertThat(terminal.succeeds("recover")).contains("Every acknowledged write is kept");
+        assertThat(terminal.succeeds("recover")).contains("No loss is known, but the log has not been read");
         terminal.succeeds("up");
     }
 

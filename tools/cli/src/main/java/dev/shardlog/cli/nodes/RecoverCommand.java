@@ -51,7 +51,7 @@ public final class RecoverCommand extends CliCommand {
             out.println("Shards go on after a gap, so that no position is given twice.");
         } else if (result.losses().isEmpty()) {
             out.println(
-                    "Every acknowledged write is kept, as far back as the retention. A shard that cannot find one waits, and health says so.");
+                    "No loss is known, but the log has not been read. A shard that finds writes missing after the start waits, and health says so.");
         }
         out.println(
                 LocalCluster.exists(folder.dir)
