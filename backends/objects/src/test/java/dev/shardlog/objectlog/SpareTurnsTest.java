@@ -9,6 +9,7 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.ReleasedLog;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.loglet.Survey;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.objectlog.service.ObjectTuning;
 import dev.shardlog.objectlog.spare.SparePacker;
@@ -128,6 +129,11 @@ final class SpareTurnsTest {
         @Override
         public List<Part> agedOf(int shard) {
             return List.of();
+        }
+
+        @Override
+        public Part remainsOf(Survey.Left left) {
+            throw new AssertionError();
         }
 
         @Override

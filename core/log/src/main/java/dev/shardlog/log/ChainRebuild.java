@@ -108,11 +108,15 @@ final class ChainRebuild {
     private List<Survey.Left> mayBeShortOutside(String backend) {
         return Stream.concat(chain.segments().stream(), stored.values().stream())
                 .filter(segment -> !segment.backend().equals(backend))
-                .map(Segment::storedAs)
+                .map(segment -> leftOf(stored.getOrDefault(segment.storedAs(), segment)))
                 .distinct()
-                .map(id -> new Survey.Left(id, lengthOf(id)))
                 .filter(left -> !(chain.fate(left.id()) instanceof Fate.Ended(long length)) || left.length() < length)
                 .toList();
+    }
+
+    private Survey.Left leftOf(Segment segment) {
+        SegmentId id = segment.storedAs();
+        return new Survey.Left(id, lengthOf(id), segment.backend(), segment.placement());
     }
 
     private long lengthOf(SegmentId id) {

@@ -121,7 +121,8 @@ public final class Takeover {
         if (keeper == null) {
             return restoreOpen(open, length);
         }
-        return reader.spares(keeper, open.id().shard(), List.of(new Survey.Left(open.id(), length)))
+        Survey.Left left = new Survey.Left(open.id(), length, open.backend(), open.placement());
+        return reader.spares(keeper, open.id().shard(), List.of(left))
                 .exceptionally(error -> {
                     throw Failure.retryable(
                             "the bucket's copy of its last writes, or for archive=off to go on without it ("

@@ -38,7 +38,8 @@ public interface Backend {
     /**
      * Finds the spare copies, made from a {@link ReleasedLog}, that are longer than what is left of their segments, and those of
      * segments that a recovered chain lacks. Each is a prefix of released blocks, and can be read here with the placement that is
-     * given. It fails transiently rather than show less than there is.
+     * given. It fails transiently rather than show less than there is. Each has just been shown to hold all that is left, and
+     * mended from there if need be, so it may take the place of that.
      */
     default CompletableFuture<List<Survey.Item>> spares(int shard, List<Survey.Left> left) {
         return CompletableFuture.completedFuture(List.of());

@@ -45,6 +45,9 @@ public interface ReleasedLog {
     /** The ended ones that their backend has kept for long enough, oldest first. */
     List<Part> agedOf(int shard);
 
+    /** What a survey has found to be left of a segment. */
+    Part remainsOf(Survey.Left left);
+
     /** A drain's copy, which is durable, and not yet part of the log. */
     Part copyOn(String backend, SegmentId id, Placement placement, long length);
 

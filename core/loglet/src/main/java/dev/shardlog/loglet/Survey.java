@@ -22,6 +22,6 @@ public record Survey(List<Item> segments, List<String> emptied) {
             long length,
             @Nullable String doubt) {}
 
-    /** How many offsets are left of a segment that may have had more. */
-    public record Left(SegmentId id, long length) {}
+    /** How many offsets are left of a segment that may have had more, and where. */
+    public record Left(SegmentId id, long length, String backend, Placement placement) {}
 }

@@ -60,7 +60,6 @@ final class RottenPacksTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @KnownBug(id = "loss-641", failsWith = "where the recovered log ends")
     void aBrokersShorterCopyMendsThePacksBeforeTheyTakeItsPlace(boolean isMissing) {
         Scene scene = written(0);
         String pack = packedWrite(scene);
@@ -86,7 +85,6 @@ final class RottenPacksTest {
     }
 
     @Test
-    @KnownBug(id = "loss-641", failsWith = "of segment 0-1-0 is damaged")
     void theThirdBrokerMendsThePacksAfterTwoAreDeclaredLost() {
         Scene scene = written(0);
         String writer = scene.owner(0);

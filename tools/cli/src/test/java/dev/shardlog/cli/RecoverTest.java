@@ -35,7 +35,8 @@ class RecoverTest extends RecoverFixture {
         shell("rm -r metadata-*/data broker-2/data");
         terminal.succeeds("recover");
         shell("rm -r metadata-[23]/data");
-        assertThat(terminal.succeeds("recover")).contains("timeline 2", "No loss is known, but the log has not been read");
+        assertThat(terminal.succeeds("recover"))
+                .contains("timeline 2", "No loss is known, but the log has not been read");
         terminal.succeeds("up");
         acked.putAll(write("after", 10));
         assertThat(log(0)).isEqualTo(acked).hasSize(30);

@@ -16,13 +16,13 @@ import java.util.function.Function;
 final class PackReach {
     private PackReach() {}
 
-    /** The pack that goes furthest with no hole before it, going by the keys. */
-    static Optional<Sized> last(List<Sized> packs) {
+    /** The pack that goes furthest beyond {@code from} with no hole between them, going by the keys. */
+    static Optional<Sized> last(List<Sized> packs, long from) {
         Sized last = null;
         for (Sized each : packs.stream()
                 .sorted(Comparator.comparingLong(one -> one.pack().offset()))
                 .toList()) {
-            long length = last == null ? 0 : last.pack().next();
+            long length = last == null ? from : last.pack().next();
             if (each.pack().offset() <= length && length < each.pack().next()) {
                 last = each;
             }
@@ -32,14 +32,13 @@ final class PackReach {
 
     /**
      * How many offsets they hold, but no fewer than {@code least}. A pack is put only once all before it have been read back, so
-     * only the last is in doubt.
+     * only the last may have been damaged on arrival.
      *
      * @param read gives the offset up to which a pack is sound
      */
     static CompletableFuture<Long> length(
             List<Sized> packs, long least, Function<Sized, CompletableFuture<Long>> read) {
-        return last(packs)
-                .filter(last -> last.pack().next() > least)
+        return last(packs, least)
                 .map(last -> read.apply(last)
                         .thenCompose(sound -> length(
                                 packs.stream()

@@ -109,7 +109,7 @@ public final class SparePacker {
         this.period = period;
         this.names = new PackNames(context, log);
         this.store = new SpareStore(context, names);
-        this.survey = new SpareSurvey(context, store, names);
+        this.survey = new SpareSurvey(context, store, names, log);
         this.sweeper = new PackSweeper(context, Keys.SPARES);
         this.failures = new CleanupFailures(loop);
         this.mover = new SpareMover(context, store, log, sweeper, period);

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One attempt to show that a reader would find all of an ended segment in the bucket: each block lies in a pack that is listed, and
+ * One attempt to show that a reader would find all of a part of a segment in the bucket: each block lies in a pack that is listed, and
  * has just been read back sound. What is missing or damaged is copied again. So are rows of small packs, as one, since a quiet
  * shard would otherwise keep an object for every turn of the retention.
  */
@@ -31,9 +31,10 @@ final class SpareProof {
     private final List<Sized> listed;
     private final List<Pack> proved = new ArrayList<>();
     private final CompletableFuture<Done> walked = new CompletableFuture<>();
-    private boolean merges = true;
+    private boolean merges;
 
-    private SpareProof(Loop loop, SpareStore store, Part part, List<Sized> listed) {
+    private SpareProof(Loop loop, SpareStore store, Part part, List<Sized> listed, boolean merges) {
+        this.merges = merges;
         this.loop = loop;
         this.store = store;
         this.part = part;
@@ -42,12 +43,21 @@ final class SpareProof {
 
     /** Gives the keys of the packs that are needless now. */
     static CompletableFuture<List<String>> run(Loop loop, SpareStore store, Part part) {
+        return run(loop, store, part, true).thenApply(SpareProof::needless);
+    }
+
+    /** For a shard that waits: it copies only what is missing or damaged. */
+    static CompletableFuture<Done> mend(Loop loop, SpareStore store, Part part) {
+        return run(loop, store, part, false).thenApply(proof -> Done.DONE);
+    }
+
+    private static CompletableFuture<SpareProof> run(Loop loop, SpareStore store, Part part, boolean merges) {
         return store.list(part.id()).thenCompose(listed -> {
-            SpareProof proof = new SpareProof(loop, store, part, listed);
+            SpareProof proof = new SpareProof(loop, store, part, listed, merges);
             proof.walk(0);
             return proof.walked
                     .thenCompose(done -> proof.awaitListing(LISTINGS))
-                    .thenApply(done -> proof.needless());
+                    .thenApply(done -> proof);
         });
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.ReleasedLog;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.loglet.Survey;
 import dev.shardlog.objectlog.format.Keys.Pack;
@@ -29,12 +30,14 @@ final class SpareSurvey {
     private final ServiceContext context;
     private final SpareStore store;
     private final PackNames names;
+    private final ReleasedLog log;
     private final Map<SurveySpares, CompletableFuture<Survey>> surveys = new HashMap<>();
 
-    SpareSurvey(ServiceContext context, SpareStore store, PackNames names) {
+    SpareSurvey(ServiceContext context, SpareStore store, PackNames names, ReleasedLog log) {
         this.context = context;
         this.store = store;
         this.names = names;
+        this.log = log;
     }
 
     /** A survey may outlast a request, and the next one then finds it. */
@@ -64,7 +67,18 @@ final class SpareSurvey {
                             .toList());
                 }))
                 .thenApply(
-                        found -> new Survey(found.stream().flatMap(List::stream).toList(), List.of()));
+                        found -> new Survey(found.stream().flatMap(List::stream).toList(), List.of()))
+                .thenCompose(survey -> Futures.all(request.left().stream()
+                                .filter(left -> isReplaced(left, survey))
+                                .map(left -> SpareProof.mend(context.loop(), store, log.remainsOf(left)))
+                                .toList())
+                        .thenApply(mended -> survey));
+    }
+
+    /** Whether the brokers have something that they will delete once the chain names the packs instead. */
+    private static boolean isReplaced(Survey.Left left, Survey survey) {
+        return left.length() > 0
+                && survey.segments().stream().anyMatch(spare -> spare.id().equals(left.id()));
     }
 
     private CompletableFuture<List<Survey.Item>> ifLonger(SegmentId id, long left, List<Sized> listed) {
@@ -76,7 +90,10 @@ final class SpareSurvey {
                         return List.of();
                     }
                     // Readers go by listings.
-                    if (PackReach.last(listed).map(last -> last.pack().next()).orElse(0L) < length) {
+                    if (PackReach.last(listed, left)
+                                    .map(last -> last.pack().next())
+                                    .orElse(0L)
+                            < length) {
                         throw Failure.retryable("the bucket to list its copy of segment " + id);
                     }
                     return List.of(new Survey.Item(id, Placement.SPARE, length, null));

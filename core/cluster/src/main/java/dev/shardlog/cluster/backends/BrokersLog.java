@@ -19,6 +19,7 @@ import dev.shardlog.loglet.Fitness;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.ReleasedLog;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.loglet.Survey;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -156,6 +157,14 @@ public final class BrokersLog implements ReleasedLog {
                         .map(segment -> partOf(segment, null))
                         .toList()
                 : List.of();
+    }
+
+    @Override
+    public Part remainsOf(Survey.Left left) {
+        return new Part(
+                left.id(),
+                left.length(),
+                backends.apply(metadata.state().backend(left.backend()).name()).loglet(left.id(), left.placement()));
     }
 
     @Override
