@@ -52,10 +52,12 @@ public final class Broker {
     private void serve(Network network, BlockStore store, ReceiptFiles receipts) {
         network.serve(AppendBlocks.class, request -> append(store, receipts, request, false));
         network.serve(StoreInReserve.class, request -> append(store, receipts, request.append(), true));
+        DiskReturn returned = new DiskReturn(loop, registry, presence.name(), receipts::runsSinceEmpty);
         network.serve(SealSegment.class, request -> {
             requireMetadata();
             requireName(request.broker());
             lapses.hear(request.absences());
+            returned.requireTold();
             return seal(store, receipts, request.segment());
         });
         network.serve(SealShard.class, request -> sealAll(store, receipts, request));

@@ -93,7 +93,7 @@ final class BrokerSurvey {
                 answers.put(holder, answer);
             }
         }
-        Evidence evidence = new Evidence(placement.holders(), answers, lostOf(placement));
+        Evidence evidence = new Evidence(placement.holders(), answers, lostOf(placement), List.of());
         long tail = evidence.tail();
         // Of an unknown segment with no sound block, nothing shows that it was more than a probe.
         boolean isDamaged = (tail > 0 || known != null)

@@ -10,8 +10,10 @@ import java.util.stream.Collectors;
  * What some of a segment's brokers said when they were sealed, and what follows from it.
  *
  * @param lost the holders that an operator has declared lost
+ * @param givenUp those that were declared lost, and have joined again since
  */
-record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, List<Holder> lost) {
+record Evidence(
+        List<Holder> holders, Map<Holder, SealSegment.Holding> answers, List<Holder> lost, List<Holder> givenUp) {
     /** What a broker that was written to can say of the block at the tail, which none of them offers. */
     private enum Witness {
         /** It has run since the segment began, and has found no damage there. */
@@ -23,6 +25,7 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
         SILENT("does not answer"),
         LOST("is lost"),
         EMPTIED("came back with an empty disk"),
+        REPLACED("was declared lost, and came back with an empty disk"),
         /** It holds later blocks, and began with damage that may have taken this one. */
         HAS_HOLE("has damage there"),
         HAD("had it, and has lost it to damage");
@@ -34,7 +37,7 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
         }
 
         boolean hasFailed() {
-            return this == LOST || this == EMPTIED || this == HAS_HOLE || this == HAD;
+            return this == LOST || this == EMPTIED || this == REPLACED || this == HAS_HOLE || this == HAD;
         }
     }
 
@@ -70,11 +73,12 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
      */
     boolean provesTail() {
         long doubtful = written().size() - count(Witness.NEVER_HAD) - count(Witness.FELL_BEHIND);
-        long failed = count(Witness.LOST) + count(Witness.EMPTIED) + count(Witness.HAS_HOLE);
+        long declared = count(Witness.LOST) + count(Witness.REPLACED);
+        long failed = declared + count(Witness.EMPTIED) + count(Witness.HAS_HOLE);
         return isSealed()
                 && (doubtful < Placements.QUORUM
                         || (count(Witness.SILENT) + count(Witness.HAD) == 0 && failed < Placements.QUORUM)
-                        || (count(Witness.LOST) == doubtful && count(Witness.NEVER_HAD) > 0 && !hasHole()));
+                        || (declared == doubtful && count(Witness.NEVER_HAD) > 0 && !hasHole()));
     }
 
     /** What each broker says of the block at the tail, for an operator. */
@@ -121,10 +125,14 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
         if (answer.incarnation() == holder.incarnation()) {
             return answer.keptUp() ? Witness.NEVER_HAD : Witness.FELL_BEHIND;
         }
-        if (!answer.runsSinceEmpty().isEmpty() && !answer.runsSinceEmpty().contains(holder.incarnation())) {
-            return Witness.EMPTIED;
+        if (isEmptiedSince(holder.incarnation(), answer.runsSinceEmpty())) {
+            return givenUp.contains(holder) ? Witness.REPLACED : Witness.EMPTIED;
         }
         return answer.unsureFrom() <= tail() && answer.held().end() > tail() ? Witness.HAS_HOLE : Witness.RESTARTED;
+    }
+
+    static boolean isEmptiedSince(long run, List<Long> runsSinceEmpty) {
+        return !runsSinceEmpty.isEmpty() && !runsSinceEmpty.contains(run);
     }
 
     /** The offsets below the tail that this broker alone is known to hold. */

@@ -52,7 +52,10 @@ final class Poll {
         List<Holder> lost = holders.stream()
                 .filter(holder -> peers.is(holder.name(), Liveness.LOST))
                 .toList();
-        return new Evidence(holders, new LinkedHashMap<>(answers), lost);
+        List<Holder> givenUp = holders.stream()
+                .filter(holder -> peers.registry().lostRuns(holder.name()).contains(holder.incarnation()))
+                .toList();
+        return new Evidence(holders, new LinkedHashMap<>(answers), lost, givenUp);
     }
 
     /** Gives the first evidence that is enough, or fails transiently once no more can come. One wait at a time. */

@@ -78,6 +78,16 @@ public interface Registry {
         return false;
     }
 
+    /** The runs of a server whose disk an operator had declared lost before the server joined again. */
+    default List<Long> lostRuns(String server) {
+        return List.of();
+    }
+
+    /** Records that a server has no {@link #lostRuns}. */
+    default CompletableFuture<Done> withdrawLoss(String server) {
+        return Done.now();
+    }
+
     /** How long an ended segment lives even if no reader needs it. A hint for how to store it, and no promise. */
     Duration retention();
 

@@ -14,7 +14,6 @@ import dev.shardlog.log.Gap;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.objectlog.format.Keys;
 import dev.shardlog.reader.Fetch;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -293,7 +292,6 @@ class TwoBrokersLostTest {
     }
 
     @Test
-    @KnownBug(id = "hang-642", failsWith = "came back with an empty disk")
     void aShardGoesOnIfItsLostBrokersAreStartedAgainOnEmptyDisks() {
         scene.call(0).await();
         scene.runMillis(100);
@@ -303,6 +301,33 @@ class TwoBrokersLostTest {
         lost.forEach(name -> scene.cluster.start(name, new SimDisk(scene.world.random())));
 
         assertGoesOnAfterAGapFrom(scene, 1);
+    }
+
+    @Test
+    void emptyDisksDoNotFreeAShardWhoseReaderHasSeenMore() {
+        SimConsumer reader = scene.clients.consumer("reader", false).follow();
+        missTheLastWrite().lift();
+        scene.until("it is read", () -> reader.hasReached(Map.of(0, 4L)));
+        scene.cluster.node(first).kill();
+        declareTwoBrokersLost().forEach(name -> scene.cluster.start(name, new SimDisk(scene.world.random())));
+
+        scene.runMillis(20_000);
+        assertThat(scene.shard(0).isOpen()).isFalse();
+        assertThat(scene.cluster.condition(scene.owner(0)).waitingFor()).contains("positions 3-3 are gone");
+    }
+
+    @Test
+    void aLostDiskThatComesBackBesideAnEmptyOneCostsNoWriteAndNoGap() {
+        missTheLastWrite().lift();
+        scene.cluster.node(first).kill();
+        declareTwoBrokersLost();
+        scene.runMillis(10_000);
+        scene.cluster.reboot("broker-1");
+        scene.cluster.start("broker-2", new SimDisk(scene.world.random()));
+        scene.cluster.reboot(first);
+
+        assertThat(scene.call(0).await().position()).isEqualTo(4);
+        assertThat(scene.verify()).isEqualTo(5);
     }
 
     static void assertGoesOnAfterAGapFrom(Scene scene, long end) {

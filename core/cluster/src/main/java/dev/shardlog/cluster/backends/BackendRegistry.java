@@ -6,6 +6,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Economy;
 import dev.shardlog.cluster.LogArchive;
+import dev.shardlog.cluster.LostDisk;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
@@ -141,6 +142,16 @@ public final class BackendRegistry implements Registry {
     @Override
     public boolean isLossAccepted(SegmentId segment) {
         return AcceptedLosses.include(metadata.state(), backend, segment);
+    }
+
+    @Override
+    public List<Long> lostRuns(String server) {
+        return LostDisk.of(metadata.state(), server).runs();
+    }
+
+    @Override
+    public CompletableFuture<Done> withdrawLoss(String server) {
+        return metadata.commit(LostDisk.withdrawal(metadata.state(), server)).thenApply(state -> Done.DONE);
     }
 
     @Override

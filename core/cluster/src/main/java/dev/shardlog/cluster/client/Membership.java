@@ -3,6 +3,7 @@ package dev.shardlog.cluster.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.LostDisk;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.RestartNotice;
@@ -147,8 +148,12 @@ public final class Membership implements Presence {
                     .thenCompose(this::join);
         }
         Member run = self;
-        return (known == null ? Done.now() : makeKnown(synced, known))
+        return (known == null ? Done.now() : keepLoss(synced, known).thenCompose(kept -> makeKnown(synced, known)))
                 .thenCompose(seen -> metadata.commit(new MemberCommand.Join(run, replaces)));
+    }
+
+    private CompletableFuture<ClusterState> keepLoss(ClusterState state, Member known) {
+        return LostDisk.record(state, known).map(metadata::commit).orElseGet(() -> completedFuture(state));
     }
 
     /** Completes once no node that reads without the metadata can overlook the run that replaces {@code known}. */

@@ -1,6 +1,7 @@
 package dev.shardlog.cluster.status;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.LostDisk;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
@@ -24,7 +25,7 @@ public final class Losses {
     public static boolean isTailInDoubt(ClusterState state, int shard) {
         return state.shard(shard).chain().unended().stream()
                 .anyMatch(segment -> writtenTo(segment).stream()
-                                .filter(lostBrokers(state)::contains)
+                                .filter(lostFor(segment, state)::contains)
                                 .count()
                         > 1);
     }
@@ -35,7 +36,7 @@ public final class Losses {
         List<String> losses = new ArrayList<>();
         for (Shard shard : lost.isEmpty() ? List.<Shard>of() : state.shards()) {
             addEnded(losses, shard, lost);
-            shard.chain().unended().forEach(segment -> addUnended(losses, shard, segment, lost));
+            shard.chain().unended().forEach(segment -> addUnended(losses, shard, segment, lostFor(segment, state)));
         }
         return losses;
     }
@@ -87,6 +88,15 @@ public final class Losses {
                 + " is gone. If its writer is gone too, the shard goes on from where " + third
                 + " ends, after a gap in its positions. It waits instead if " + third
                 + " has restarted, fell behind or has a gap, or if a writer or reader has seen a later position";
+    }
+
+    /** With the holders that have joined again, and have not brought their disks back. */
+    private static Set<String> lostFor(Segment segment, ClusterState state) {
+        Set<String> lost = new TreeSet<>(lostBrokers(state));
+        segment.placement().holders().stream()
+                .filter(holder -> LostDisk.of(state, holder.name()).runs().contains(holder.incarnation()))
+                .forEach(holder -> lost.add(holder.name()));
+        return lost;
     }
 
     /** With those that have left: a segment may name one as its absent third. */
