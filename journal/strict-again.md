@@ -7,7 +7,7 @@ Real processes ran on a machine of 32 cores at a load of 100 to 225, once or twi
 |---|---|---|
 | `9229ee61`: `RecoverFixture` resent any transient failure for 60 s | Single appends are sent once. For the append to 256 shards, see below | No stall and no 500 |
 | The drill's `curl --retry` | Gone | The drill passed. An earlier run ended in the installation, before any `curl`: at a load of 200, a read of the metadata timed out |
-| `a02e59a7`: `bench` creates its index again | It still does, as a client should, but `RunTest` fails if it has to. `FirstAttemptsTest` creates indexes for the first 2 s of eight new clusters | Nothing. The first failure's message was not kept, so its cause is not known |
+| `a02e59a7`: `bench` creates its index again | It still does, as a client should. A check in `RunTest` could never fail, and was removed: on starved cores a real first attempt can time out. `FirstAttemptsTest` creates indexes for the first 2 s of eight new clusters | [hang-698](bugs/hang-698.md) |
 | `deccfd5f`, `5cd4a3b8`: the judge of three copies skipped moved segments | It demands every block of those in the packs, and `CopiesTest` shows that it notices. `OtherArchivingSeedsTest` runs every seed at the defaults too, where nothing moves | Nothing |
 | `21403aa6`: half of the disasters had `archive=off` | All 70 run at the defaults, with moves at once, and with it off | Nothing |
 | `00d60679`, `21403aa6`: `RestoreAfterLossTest` and a case of `ClusterRecoveryTest` had it off | They also run at the defaults, with a bucket that refuses the packs and with one that takes them | Nothing |

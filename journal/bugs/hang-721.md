@@ -1,6 +1,6 @@
 # hang-721: a drain filled a nearly full bundled store, and moved nothing
 
-**Fixed** in 0.6.0. **Found by** a tester, a model. [hang-675](hang-675.md)'s fix made it possible.
+**Fixed in part.** The store no longer fills, but the tester's script still moved no segment in 30 s. That was not traced, and has no test. **Found by** a tester, a model. [hang-675](hang-675.md)'s fix made it possible.
 
 **How it showed.** With room for one of four segments, a drain to brokers filled the store, was refused, and began again.
 

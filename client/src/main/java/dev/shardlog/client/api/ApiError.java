@@ -79,6 +79,6 @@ public record ApiError(Detail error, int status) {
         };
         JsonNode reason = error.path("reason");
         return new Failure(kind, reason.isString() ? reason.stringValue() : "HTTP status " + status)
-                .as(overtaken ? type : "");
+                .as(overtaken || type.equals("resource_already_exists_exception") ? type : "");
     }
 }

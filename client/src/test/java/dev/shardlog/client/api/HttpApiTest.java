@@ -256,6 +256,17 @@ class HttpApiTest {
     }
 
     @Test
+    void aTakenNameKeepsItsLabel() {
+        String label = "resource_already_exists_exception";
+        try (HttpApi api = api(new Node(refusing(Failure.invalid("taken").as(label))))) {
+            assertThatThrownBy(() -> HttpApi.await(api.call("PUT", "/things", "{}")))
+                    .isInstanceOfSatisfying(
+                            Failure.class,
+                            failure -> assertThat(failure.label()).isEqualTo(label));
+        }
+    }
+
+    @Test
     void anAnswerThatIsNotTheApisIsAFailure() {
         Node proxy = new Node(Reply.of(502, "text/html", "<html>".getBytes(UTF_8)));
         try (HttpApi api = api(proxy)) {

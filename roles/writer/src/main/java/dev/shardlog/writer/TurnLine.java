@@ -1,5 +1,7 @@
 package dev.shardlog.writer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.log.Waiter;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
@@ -10,13 +12,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The producers that wait for room in one shard, and the turns that they were given and have not used yet. Small changes go before
- * feeds, and each kind in the order of their first asking. It holds no writes, so nothing in it is in doubt.
+ * feeds, and each kind in the order of their first asking, but for {@linkplain #nextFeed hurried feeds}. It holds no writes, so nothing in it is in doubt.
  */
 final class TurnLine {
     /** Room is kept for a turn this long, which is all that a producer that has gone costs the others. */
@@ -40,6 +44,10 @@ final class TurnLine {
     private final NavigableMap<Long, Waiting> feeds = new TreeMap<>();
     private final Map<ProducerId, Ticket> tickets = new HashMap<>();
     private final Map<ProducerId, Turn> turns = new HashMap<>();
+    /** The numbers of the feeds whose senders will soon give up. It may still have some that have left. */
+    private final NavigableSet<Long> hurried = new TreeSet<>();
+
+    private boolean hurriedIsNext;
     private long lastNumber;
     private long promisedWrites;
     private long promisedBytes;
@@ -82,15 +90,24 @@ final class TurnLine {
             earlier.waiter().refuse(earlier.place(), Verdict.OVERLOADED);
         }
         (waiting.small() ? changes : feeds).put(number, waiting);
+        if (!waiting.small() && waiting.request().waitMillis() < TurnRequest.LONGEST_WAIT.toMillis()) {
+            hurried.add(number);
+        }
     }
 
     /** Gives the first in line its turn if it passes the test, and returns whether it did. */
     boolean serve(Predicate<Waiting> hasRoom, boolean atOnce, long nowNs) {
         NavigableMap<Long, Waiting> line = changes.isEmpty() ? feeds : changes;
-        if (line.isEmpty() || !hasRoom.test(line.firstEntry().getValue())) {
+        if (line.isEmpty()) {
             return false;
         }
-        Waiting first = line.pollFirstEntry().getValue();
+        long number = changes.isEmpty() ? nextFeed() : changes.firstKey();
+        Waiting first = requireNonNull(line.get(number));
+        if (!hasRoom.test(first)) {
+            return false;
+        }
+        line.remove(number);
+        hurriedIsNext ^= !first.small();
         TurnRequest request = first.request();
         tickets.remove(request.producer());
         Turn unused = turns.getOrDefault(request.producer(), new Turn(0, 0, nowNs, false));
@@ -99,6 +116,14 @@ final class TurnLine {
                 new Turn(unused.writes() + request.writes(), unused.bytes() + request.bytes(), nowNs, true));
         first.waiter().answer(first.place(), Verdict.TURN, atOnce ? 1 : 0, 0);
         return true;
+    }
+
+    /** Every other turn goes to a request that will soon be refused, such as a {@code _bulk}, so that patient producers cannot outlast it. */
+    private long nextFeed() {
+        while (!hurried.isEmpty() && !feeds.containsKey(hurried.getFirst())) {
+            hurried.removeFirst();
+        }
+        return hurriedIsNext && !hurried.isEmpty() ? hurried.getFirst() : feeds.firstKey();
     }
 
     /** Returns whether the entry's producer had a turn for it. */
@@ -132,6 +157,7 @@ final class TurnLine {
     boolean expire(long nowNs) {
         int before = changes.size() + feeds.size();
         refuse(waiting -> waiting.isOver(nowNs), Verdict.PACED);
+        hurried.retainAll(feeds.keySet());
         tickets.values().removeIf(ticket -> nowNs - ticket.askedNs() > RIGHT_KEPT_NS);
         turns.replaceAll((producer, turn) -> {
             if (!turn.keepsRoom() || nowNs - turn.givenNs() < ROOM_KEPT_NS) {
