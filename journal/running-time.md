@@ -22,5 +22,5 @@ A retired mapping lives five minutes, so a gateway counts from when it first saw
 
 - Eight bytes a batch, and a commit a minute in an idle cluster.
 - Downtime does not count toward the retention. What an earlier release stored ages from the upgrade, so the log can be twice its usual size once.
-- The time from a shard's last batch, or its last [report of idle time](bugs/wrong-672.md), to its next owner's start ages nothing, so keys can outlive their five minutes.
+- The time from a shard's last batch to its next owner's start ages nothing, so keys can outlive their five minutes.
 - A leap of under a second does count. Keys are kept ten seconds past their promise.

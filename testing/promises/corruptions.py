@@ -3,7 +3,6 @@
 import copy
 import json
 
-import age_cases
 import faults
 import feed_corruptions
 import log_scenarios
@@ -462,4 +461,4 @@ def selftest(sound):
         corrupt(events)
         if promise not in judge(events).broken:
             wrong.append(f"{corrupt.__name__} is not caught as '{promise}'")
-    return wrong + age_cases.misjudged()
+    return wrong

@@ -4,9 +4,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from itertools import pairwise
 from math import inf
-from typing import NamedTuple
 
-from judge.ages import in_running_time, takeovers
 from judge.witness import Sent, generation_of, is_replayed
 from recorder import NOT_SENT, TRANSIENT
 
@@ -17,66 +15,39 @@ def is_rejected(record, old):
     return (not old and record["op"] in ("set", "add")) or isinstance(record.get("doc", {}).get("n"), str)
 
 
-class Step(NamedTuple):
-    """A document after a write. `deletion` is its last one's version, running time and write."""
+def takeovers(run):
+    """By shard, the timestamps at which a new owner ended the last one's segment. A copy has the epoch 0."""
+    times = defaultdict(set)
+    for view in (view for listing in run.events["chains"] for view in listing["shards"] or []):
+        for old, new in pairwise(view["segments"]):
+            if old["ended_at"] and 0 < int(old["id"].split("-")[1]) < int(new["id"].split("-")[1]):
+                times[view["shard"]].add(old["ended_at"])
+    return times
 
-    state: list = None
-    deletion: tuple = (-1, (-inf, -inf), None)
-    remembered: bool = False
-    expected: dict = None
-    sent: Sent = None
-    place: tuple = None
+
+def in_running_time(records, taken_over):
+    """Adds `running` to one shard's records. The time from a record to the next takeover ages no deletion."""
+    skipped, last = 0, inf
+    for position, record in records.items():
+        skipped += max((at - last for at in taken_over if last < at <= record["timestamp"]), default=0)
+        last = record["timestamp"]
+        yield position, record | {"running": last - skipped}
 
 
 def replay(run):
-    histories, taken_over, shown = defaultdict(lambda: [[Step()]]), takeovers(run), defaultdict(list)
-    for shard in run.log:
-        for position, record in in_running_time(run, shard, taken_over[shard]):
+    states, deletions, taken_over = {}, {}, takeovers(run)
+    for shard, records in run.log.items():
+        for position, record in in_running_time(records, taken_over[shard]):
             sent, key = run.owner.get((shard, position)), (record["index"], record["id"])
-            if sent and is_replayed(record["index"]):
-                histories[key] = extend(histories[key], sent, record, (shard, position))
-    for get in run.events["get"]:
-        if get["status"] in (200, 404):
-            shown[get["real_index"] if get["index"] == "alias" else get["index"], get["id"]].append(get)
-    for key, possible in histories.items():
-        if len(possible) > 1:
-            possible.sort(key=lambda steps: unexplained_gets(run, timeline_of(steps), shown[key]))
-        check_steps(run, possible[0])
-        if timeline := timeline_of(possible[0]):
-            run.timelines[key] = timeline
-
-
-def extend(histories, sent, record, place):
-    """A document's history forks where its deletion may or may not be forgotten, until an answer tells which."""
-    longer = []
-    for steps in histories:
-        first, *others = (step._replace(sent=sent, place=place) for step in next_steps(steps[-1], sent, record))
-        forks = [[*steps, other] for other in others]
-        steps.append(first)
-        longer += [steps, *forks]
-    return [steps for steps in longer if explains_answer(steps[-1])] or longer[:1]
-
-
-def next_steps(last, sent, record):
-    if not sent.verb:
-        new = last.state if is_rejected(record, last.state) else apply_append(record, last.state)
-        return [last._replace(state=new, expected=None)]
-    least, most = (now - then for now, then in zip(record["running"], last.deletion[1]))
-    young = apply_action(sent, record, last, last.remembered and least < DELETION_MEMORY * 1e6)
-    old = apply_action(sent, record, last, last.remembered and most < DELETION_MEMORY * 1e6)
-    return [young] if young.expected == old.expected else [young, old]
-
-
-def explains_answer(step):
-    return not step.expected or not step.sent.answer or step.expected.items() <= step.sent.answer.items()
-
-
-def timeline_of(steps):
-    return [(step.place, step.state) for last, step in pairwise(steps) if step.state != last.state]
-
-
-def unexplained_gets(run, timeline, gets):
-    return sum(get["state"] not in possible_states(run, timeline, get["t0"], get["t1"]) for get in gets)
+            if not sent or not is_replayed(record["index"]):
+                continue
+            old = states.get(key)
+            if not sent.verb and is_rejected(record, old):
+                run.rejected.add((shard, position))
+                continue
+            states[key] = apply_action(run, sent, record, old, deletions) if sent.verb else apply_append(record, old)
+            if states[key] != old:
+                run.timelines[key].append(((shard, position), states[key]))
 
 
 def apply_append(record, old):
@@ -88,9 +59,11 @@ def apply_append(record, old):
     return [old[0] + 1 if old else 1, record["position"], doc if record["op"] == "upsert" else old[2] | doc]
 
 
-def apply_action(sent, record, last, remembered):
-    old, deletion, options = last.state, last.deletion, sent.options
-    before = old[0] if old else deletion[0] if remembered else -1
+def apply_action(run, sent, record, old, deletions):
+    key, options = (record["index"], record["id"]), sent.options
+    deleted, deleted_at, deleter = deletions.get(key, (-1, -inf, None))
+    remembered = record["running"] - deleted_at < DELETION_MEMORY * 1e6
+    before = old[0] if old else deleted if remembered else -1
     version, new = options.get("version", max(before, 0) + 1), old
     if sent.verb == "update" and not old:
         expected = {"status": 404, "error": "document_missing_exception"}
@@ -105,37 +78,29 @@ def apply_action(sent, record, last, remembered):
     else:
         if sent.verb == "delete":
             new, status, result = None, 200 if old else 404, "deleted" if old else "not_found"
-            deletion, remembered = (version, record["running"], sent), True
+            deletions[key] = version, record["running"], sent
         else:
             new = [version, record["position"], old[2] | sent.doc if sent.verb == "update" else sent.doc]
             status, result = (200, "updated") if old else (201, "created")
+            run.require(
+                old or "version" not in options or version >= deleted or sent.done - deleter.invoked > DELETION_MEMORY,
+                "deletions are remembered",
+                lambda: f"{sent} brought back what [{deleter}] had deleted",
+            )
         expected = {"status": status, "result": result, "_version": version, "_seq_no": record["position"]}
-    return Step(new, deletion, remembered, expected)
-
-
-def check_steps(run, steps):
-    for last, step in pairwise(steps):
-        sent, expected, (deleted, _, deleter) = step.sent, step.expected, last.deletion
-        if not sent.verb:
-            if is_rejected(run.record_at(step.place), last.state):
-                run.rejected.add(step.place)
-            continue
+    if sent.answer:
+        run.counts["compare-and-sets"] += "if_seq_no" in options
+        run.counts["forgotten deletions"] += expected["status"] == 201 and deleted >= 0 and not remembered
+        run.counts["conflicts"] += expected["status"] == 409
         run.require(
-            expected["status"] != 201
-            or sent.options.get("version", inf) >= deleted
-            or sent.done - deleter.invoked > DELETION_MEMORY,
-            "deletions are remembered",
-            lambda: f"{sent} brought back what [{deleter}] had deleted",
+            expected.items() <= sent.answer.items(), "true answers", lambda: f"{sent}: {sent.answer}, not {expected}"
         )
-        if sent.answer:
-            run.counts["compare-and-sets"] += "if_seq_no" in sent.options
-            run.counts["forgotten deletions"] += expected["status"] == 201 and deleted >= 0 and not step.remembered
-            run.counts["conflicts"] += expected["status"] == 409
-            run.require(explains_answer(step), "true answers", lambda: f"{sent}: {sent.answer}, not {expected}")
+    return new
 
 
-def possible_states(run, timeline, t0, t1):
+def possible_states(run, key, t0, t1):
     """The states that a read between two times may show."""
+    timeline = run.timelines[key]
     first = bisect_left(timeline, t0, key=lambda step: run.known_by[step[0]])
     states = [timeline[first - 1][1] if first else None]
     for place, state in timeline[first : first + 5000]:
@@ -151,7 +116,7 @@ def check_reads(run):
         index = get["real_index"] if get["index"] == "alias" else get["index"]
         if is_replayed(index) and get["status"] in (200, 404):
             run.counts["gets"] += 1
-            states = possible_states(run, run.timelines[index, get["id"]], get["t0"], get["t1"])
+            states = possible_states(run, (index, get["id"]), get["t0"], get["t1"])
             run.require(get["state"] in states, "gets are fresh", lambda: f"{get}; possible were {states[:4]}")
     for search in run.events["search"]:
         run.require(search["status"] in (200, *TRANSIENT), "true answers", lambda: f"{search}")
@@ -168,8 +133,7 @@ def check_reads(run):
                 )
             for id_ in {id_ for index, id_ in run.timelines if index == search["index"]} | search["hits"].keys():
                 sources = [
-                    state and state[2]
-                    for state in possible_states(run, run.timelines[search["index"], id_], since, search["t1"])
+                    state and state[2] for state in possible_states(run, (search["index"], id_), since, search["t1"])
                 ]
                 run.require(
                     search["hits"].get(id_) in sources,

@@ -38,9 +38,7 @@ def check_searches(run):
             continue
         run.counts["searches of the shop"] += 1
         before = [refresh["t0"] for refresh in refreshes if refresh["t1"] < search["t0"]]
-        states = {
-            id_: possible_states(run, run.timelines["s", id_], max(before, default=-inf), search["t1"]) for id_ in ids
-        }
+        states = {id_: possible_states(run, ("s", id_), max(before, default=-inf), search["t1"]) for id_ in ids}
         answer = Answer(run, search, states)
         answer.check_hits()
         answer.check_total()

@@ -10,7 +10,6 @@ public final class Inheritance {
     final @Nullable Segment last;
     final ProducerTable producers;
     long timestamp;
-    private long idleMicros;
     /** That of the last batch replayed. */
     @Nullable
     RollNote roll;
@@ -55,23 +54,8 @@ public final class Inheritance {
     }
 
     /** The position that the next write gets. */
-    public long start() {
+    long start() {
         return end() + gap;
-    }
-
-    /** That of the last batch found. */
-    public long timestamp() {
-        return timestamp;
-    }
-
-    /** Earlier owners saw so much time pass after the last batch. */
-    public void addIdleTime(long micros) {
-        idleMicros += micros;
-    }
-
-    /** The shard's time as far as owners saw it pass. Idle time never puts it ahead of the date. */
-    long seenUntil(long nowMicros) {
-        return Math.clamp(nowMicros, timestamp, timestamp + idleMicros);
     }
 
     /** @param link adds the last segment, which the chain has only announced, or a roll had begun */

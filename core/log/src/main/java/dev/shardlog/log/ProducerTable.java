@@ -118,12 +118,11 @@ final class ProducerTable {
         forgotten.addUnmarkedUntil(timestamp);
     }
 
-    /** The clock of a new owner. It goes on from the last batch and the idle time after it, or from a later checkpoint. */
-    ShardClock resumeClock(Loop loop, LogOwner owner, Inheritance found) {
-        times.beginIfEmpty(found.timestamp);
+    /** The clock of a new owner. It goes on from the last batch, or from the checkpoint if the shard was idle until then. */
+    ShardClock resumeClock(Loop loop, LogOwner owner, long lastTimestamp) {
+        times.beginIfEmpty(lastTimestamp);
         long checkpointMicros = keysKeptSince == 0 ? 0 : keysKeptSince + KeyTable.KEPT_MICROS;
-        return new ShardClock(
-                loop, owner, Math.max(found.seenUntil(owner.nowMicros()), checkpointMicros), times.skippedMicros());
+        return new ShardClock(loop, owner, Math.max(lastTimestamp, checkpointMicros), times.skippedMicros());
     }
 
     NamedProducers named() {

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * that ages by timestamps would expire meanwhile, and a shard that an earlier release dated a year ahead would fill up.
  *
  * <p>Where it advances faster than the monotonic clock, the difference is <em>skipped</em>: it ages nothing. So is the time
- * between one owner's last batch or report of idle time and the start of the next, who cannot tell it from a wrong date.
+ * between the last batch of one owner and the start of the next, who cannot tell it from a wrong date.
  */
 final class ShardClock {
     private static final int NANOS_FOR_A_SLOW_MICRO = 2000;

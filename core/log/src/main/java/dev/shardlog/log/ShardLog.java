@@ -81,7 +81,7 @@ public final class ShardLog {
         this.epoch = epoch;
         this.beginning = inheritance.beginning();
         this.producers = inheritance.producers;
-        this.clock = producers.resumeClock(loop, owner, inheritance);
+        this.clock = producers.resumeClock(loop, owner, inheritance.timestamp);
         this.now = clock::now;
         this.stamped = new Now(
                 owner.nowMicros(), inheritance.timestamp, producers.times().skippedMicros());

@@ -20,9 +20,6 @@ public final class Limits {
     /** How long a shard remembers an idempotency key, at least. */
     public static final Duration KEY_LIFETIME = Duration.ofMinutes(5);
 
-    /** How long a deletion's version is remembered: OpenSearch's default for {@code gc_deletes}. */
-    public static final Duration DELETION_LIFETIME = Duration.ofSeconds(60);
-
     /** How many entries with idempotency keys a shard remembers at most. */
     public static final int SHARD_KEYS = 262_144;
 

@@ -33,7 +33,6 @@ final class OwnedShard {
     final int number;
     final int epoch;
     final StallTimer progress;
-    final IdleTime idle;
     final ShardPace pace = new ShardPace();
     final TurnLine line = new TurnLine();
     final ReleaseTimes releases = new ReleaseTimes();
@@ -85,7 +84,6 @@ final class OwnedShard {
         this.meter = meter;
         this.number = number;
         this.epoch = epoch;
-        this.idle = new IdleTime(number);
     }
 
     /** The log, from the moment that it has a link to propose. */

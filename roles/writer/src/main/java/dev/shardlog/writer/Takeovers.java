@@ -246,7 +246,6 @@ final class Takeovers {
             loop.schedule(PAUSE, () -> resume(owned, found));
             return;
         }
-        found.addIdleTime(owned.idle.inherit(metadata.state(), found.start(), found.timestamp(), loop.nowNs()));
         found.endNamedProducersIfLost(metadata.state().version());
         ShardLog log =
                 new ShardLog(loop, chains, tuning, events, owned.number, owned.epoch, found, first.get(), announcement);

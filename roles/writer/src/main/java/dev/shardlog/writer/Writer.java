@@ -68,7 +68,6 @@ public final class Writer {
     private final SegmentPolicy steering;
     private final Linker linker;
     private final DateWatch dates;
-    private final IdleReports idleReports;
     private final FeedPacer pacer;
     private final WriteBudget budget;
     private final Intake intake;
@@ -103,7 +102,6 @@ public final class Writer {
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);
         this.dates = new DateWatch(loop, metadata, shards);
-        this.idleReports = new IdleReports(loop, metadata, shards);
         this.pacer = new FeedPacer(loop, network, metadata, shards, tuning.unreleasedBytes() / 4);
         this.budget = new WriteBudget(shards, contacts, new PlaceTrials(loop, backends), tuning.unreleasedBytes());
         this.intake = new Intake(loop, metadata, shards, budget, pacer, tuning);
@@ -241,7 +239,6 @@ public final class Writer {
         fallback.watch();
         budget.watch();
         dates.check();
-        idleReports.commitIfDue();
         steer.request();
         List<OwnedShard> stuck = shards.all().stream()
                 .filter(shard -> shard.writableLog() == null)
@@ -323,7 +320,6 @@ public final class Writer {
             if (owned != null) {
                 owned.meter.logged(batch.block().span(), batch.block().size());
                 owned.releases.add(batch.position(), loop.awakeNs());
-                owned.idle.restart(batch.next(), batch.timestamp(), loop.nowNs());
                 LeadIn leadIn = owned.leadIn();
                 if (leadIn != null) {
                     leadIn.copy(batch.block());
