@@ -10,4 +10,4 @@
 
 **Cost.** A phrase of several words or a phrase prefix in `_index_prefix` now gets 400; search the parent field. `MatchPhrase` carries `lenient` on the wire.
 
-**What is left.** The refusal has the type `illegal_argument_exception`, and OpenSearch gives `search_phase_execution_exception`. Six new requests in `typing.txt` differed in that and were taken out again.
+**The error's type** was `illegal_argument_exception` at first, since a failure's label does not cross the network, and six requests were taken out of `typing.txt` for that. `Searching` now gives every search that an indexer refuses the type `search_phase_execution_exception`, as OpenSearch does for a shard. The six are back.

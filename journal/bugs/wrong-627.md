@@ -6,4 +6,4 @@
 
 **Test.** Requests at the end of `typing.txt`, which OpenSearch answers too.
 
-**Not tried.** A prefix that analysis cuts into several words.
+[wrong-870](wrong-870.md) and [wrong-871](wrong-871.md) are the rest of its kind.

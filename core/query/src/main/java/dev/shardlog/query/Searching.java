@@ -277,6 +277,12 @@ public final class Searching {
                 () -> SearchReply.of(result.request(), parts, result.caller(), terms, framed)));
     }
 
+    /** What an indexer refuses has the type that OpenSearch gives to a shard's refusal. */
+    private static Rounds relabel(Throwable error) {
+        Failure failure = Failure.of(error);
+        throw failure.kind() == Failure.Kind.INVALID ? failure.as("search_phase_execution_exception") : failure;
+    }
+
     private static ObjectNode withShards(ObjectNode json, Result result) {
         SearchClient.putShards(json, result.state(), result.request().names().size())
                 .put("skipped", 0);
@@ -412,6 +418,7 @@ public final class Searching {
                                     }
                                     return scatter.search(state, search.withAggregations(thin), caller);
                                 })
+                                .exceptionally(Searching::relabel)
                                 .thenApply(rounds -> new Found(request, caller, rounds));
                     });
         }

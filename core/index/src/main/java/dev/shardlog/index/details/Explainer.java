@@ -19,6 +19,7 @@ import dev.shardlog.query.queries.Nested;
 import dev.shardlog.query.queries.PhrasePrefix;
 import dev.shardlog.query.queries.Query;
 import dev.shardlog.query.queries.ScoredTerm;
+import dev.shardlog.query.queries.SynonymTerms;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -100,8 +101,11 @@ final class Explainer implements Detail {
             case Fuzzy fuzzy -> "weight(" + fuzzy.path() + ":" + fuzzy.term() + "~)";
             case MatchPhrase phrase -> "weight(" + phrase.path() + ":\"" + phrase.text() + "\")";
             case PhrasePrefix(MatchPhrase phrase, int _) -> "weight(" + phrase.path() + ":\"" + phrase.text() + "*\")";
-            case BoolPrefix(Match match, boolean _) ->
-                "weight(" + match.fields().getFirst().path() + ":(" + match.text() + "*))";
+            case SynonymTerms(String path, List<String> terms) ->
+                "weight(" + path + ":(" + String.join(" ", terms) + "))";
+            case BoolPrefix typed ->
+                "weight(" + typed.match().fields().getFirst().path() + ":("
+                        + typed.match().text() + "*))";
             default -> "constant score";
         };
     }

@@ -22,6 +22,7 @@ import dev.shardlog.query.queries.PatternMatch;
 import dev.shardlog.query.queries.PhrasePrefix;
 import dev.shardlog.query.queries.Query;
 import dev.shardlog.query.queries.ScoredTerm;
+import dev.shardlog.query.queries.SynonymTerms;
 import dev.shardlog.query.queries.TermPrefix;
 import dev.shardlog.query.queries.TermRange;
 import java.io.IOException;
@@ -49,6 +50,7 @@ import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.apache.lucene.util.automaton.ByteRunnable;
+import org.jspecify.annotations.Nullable;
 
 /** Lists what a query seeks in one field, as queries that Lucene's highlighter can find in a text. */
 final class SoughtWords {
@@ -94,17 +96,15 @@ final class SoughtWords {
             case Boosting boosting -> add(boosting.positive());
             case ConstantScore constant -> add(constant.query());
             case FunctionScore functions -> add(functions.query());
-            case Match match when isSought(match) -> analyse(match.text(), () -> addWords(match, false));
-            case BoolPrefix(Match match, boolean starred)
-            when isSought(match) ->
-                analyse(
-                        match.text(),
-                        () -> addWords(match, starred || Analyzers.endsInWord(match.analysis(), match.text())));
+            case Match match when isSought(match) -> analyse(match.text(), () -> addWords(match, null));
+            case BoolPrefix typed
+            when isSought(typed.match()) -> analyse(typed.match().text(), () -> addWords(typed.match(), typed));
             case MatchPhrase phrase when counts(phrase.path()) -> analyse(phrase.text(), () -> addPhrase(phrase));
             case PhrasePrefix(MatchPhrase phrase, int _)
             when counts(phrase.path()) -> analyse(phrase.text(), () -> addUnfinishedPhrase(phrase));
             case ScoredTerm(String path, String text) when counts(path) -> found.add(new TermQuery(term(text)));
             case dev.shardlog.query.queries.Terms terms when counts(terms.path()) -> addTerms(terms.terms());
+            case SynonymTerms(String path, List<String> terms) when counts(path) -> addTerms(terms);
             case Fuzzy fuzzy when counts(fuzzy.path()) -> addFuzzy(fuzzy.term(), fuzzy.fuzziness());
             case TermPrefix prefix when counts(prefix.path()) -> found.add(prefixOf(prefix.prefix()));
             case TermRange range
@@ -138,20 +138,20 @@ final class SoughtWords {
         texts.forEach(text -> found.add(new TermQuery(term(text))));
     }
 
-    private void addWords(Match match, boolean unfinished) throws IOException {
+    private void addWords(Match match, @Nullable BoolPrefix typed) throws IOException {
+        BoolPrefix unfinished = typed != null && Analyzers.endsInWord(match.analysis(), match.text()) ? typed : null;
 
         List<Analyzers.Word> words = Analyzers.words(match.analysis(), match.text(), Query.MAX_CLAUSES);
         if (!Analyzers.haveAlternatives(words)) {
-            words.forEach(word -> addWord(
-                    match,
-                    word.text(),
-                    unfinished && word.position() == words.getLast().position()));
+            for (Analyzers.Word word : words) {
+                addWord(match, word.text(), word.position() == words.getLast().position() ? unfinished : null);
+            }
             return;
         }
         var graph = new WordGraph(Analyzers.of(match.analysis()), FIELD).words(match.text(), false);
         List<org.apache.lucene.search.Query> stretches = partsOf(graph);
         for (int i = 0; i < stretches.size(); i++) {
-            addStretch(match, stretches.get(i), unfinished && i == stretches.size() - 1);
+            addStretch(match, stretches.get(i), i == stretches.size() - 1 ? unfinished : null);
         }
     }
 
@@ -162,7 +162,12 @@ final class SoughtWords {
     }
 
     /** One place in a graph of words, with all that may stand there. */
-    private void addStretch(Match match, org.apache.lucene.search.Query stretch, boolean unfinished) {
+    private void addStretch(Match match, org.apache.lucene.search.Query stretch, @Nullable BoolPrefix unfinished)
+            throws IOException {
+        if (stretch instanceof TermQuery word) {
+            addWord(match, word.getTerm().text(), unfinished);
+            return;
+        }
         if (stretch instanceof SynonymQuery synonyms) {
             addTerms(synonyms.getTerms().stream().map(Term::text).toList());
             return;
@@ -170,16 +175,20 @@ final class SoughtWords {
         for (var path : partsOf(stretch)) {
             List<Analyzers.Word> words = Analyzers.wordsOf(path);
             if (words.size() > 1 && match.synonymPhrases()) {
-                addInOrder(words, 0, unfinished);
+                addInOrder(words, 0, unfinished != null);
+            } else if (unfinished != null && match.synonymPhrases()) {
+                found.add(prefixOf(words.getFirst().text()));
             } else {
-                words.forEach(word -> addWord(match, word.text(), unfinished && match.synonymPhrases()));
+                for (Analyzers.Word word : words) {
+                    addWord(match, word.text(), null);
+                }
             }
         }
     }
 
-    private void addWord(Match match, String text, boolean unfinished) {
-        if (unfinished) {
-            found.add(prefixOf(text));
+    private void addWord(Match match, String text, @Nullable BoolPrefix unfinished) throws IOException {
+        if (unfinished != null) {
+            add(unfinished.ending(text));
         } else if (match.fuzziness() != null) {
             addFuzzy(text, match.fuzziness());
         } else {

@@ -42,11 +42,11 @@ final class BoolTranslator {
                     switch (query) {
                         case Match match
                         when match.spread() ->
-                            MatchTranslator.partsOf(translator, match, MatchTranslator.Prefix.NEVER, scored)
+                            MatchTranslator.partsOf(translator, match, null, scored)
                                     .clauses();
-                        case BoolPrefix(Match match, boolean starred)
-                        when match.spread() ->
-                            MatchTranslator.partsOf(translator, match, MatchTranslator.Prefix.of(starred), scored)
+                        case BoolPrefix typed
+                        when typed.match().spread() ->
+                            MatchTranslator.partsOf(translator, typed.match(), typed, scored)
                                     .clauses();
                         default -> List.of(translator.translate(query, scored));
                     });

@@ -10,6 +10,7 @@ import dev.shardlog.index.matching.LuceneClause;
 import dev.shardlog.index.matching.TermClause;
 import dev.shardlog.index.matching.Window;
 import dev.shardlog.index.store.Analyzers;
+import dev.shardlog.query.queries.BoolPrefix;
 import dev.shardlog.query.queries.Match;
 import dev.shardlog.query.queries.MatchPhrase;
 import java.io.IOException;
@@ -55,8 +56,8 @@ record GraphTranslator(Translator translator, boolean scored) {
         return Analyzers.haveAlternatives(words);
     }
 
-    /** @param unfinished whether the last word is a prefix */
-    MatchTranslator.Parts match(Match match, boolean unfinished) throws IOException {
+    /** @param unfinished null unless the last word is a prefix */
+    MatchTranslator.Parts match(Match match, @Nullable BoolPrefix unfinished) throws IOException {
         Query query = new WordGraph(Analyzers.of(match.analysis()), "").words(match.text(), match.all());
         if (!(query instanceof BooleanQuery stretches)) {
             return new MatchTranslator.Parts(List.of(choice(match, query, unfinished)), false);
@@ -66,12 +67,12 @@ record GraphTranslator(Translator translator, boolean scored) {
             clauses.add(choice(
                     match,
                     stretch.query(),
-                    unfinished && clauses.size() == stretches.clauses().size() - 1));
+                    clauses.size() == stretches.clauses().size() - 1 ? unfinished : null));
         }
         return new MatchTranslator.Parts(clauses, true);
     }
 
-    private Clause choice(Match match, Query query, boolean unfinished) throws IOException {
+    private Clause choice(Match match, Query query, @Nullable BoolPrefix unfinished) throws IOException {
         List<Clause> any = new ArrayList<>();
         return switch (query) {
             case TermQuery word ->
@@ -83,10 +84,10 @@ record GraphTranslator(Translator translator, boolean scored) {
                         ? synonyms(match.fields().getFirst().path(), words)
                         : MatchTranslator.inAnyField(translator, match, words, scored);
             }
-            case PhraseQuery phrase -> path(match, phrase, unfinished);
+            case PhraseQuery phrase -> path(match, phrase, unfinished != null);
             case BooleanQuery paths -> {
                 for (BooleanClause path : paths) {
-                    any.add(unfinished ? path(match, path.query(), true) : choice(match, path.query(), false));
+                    any.add(unfinished != null ? path(match, path.query(), true) : choice(match, path.query(), null));
                 }
                 yield BoolClause.anyOf(any, 1);
             }
@@ -100,7 +101,7 @@ record GraphTranslator(Translator translator, boolean scored) {
             // As in OpenSearch, the last word is then no prefix.
             List<Clause> all = new ArrayList<>();
             for (Analyzers.Word word : Analyzers.wordsOf(path)) {
-                all.add(MatchTranslator.word(translator, match, word.text(), false, scored));
+                all.add(MatchTranslator.word(translator, match, word.text(), null, scored));
             }
             return new BoolClause(all, List.of(), List.of(), List.of(), 0);
         }

@@ -4,33 +4,25 @@ import dev.shardlog.index.matching.BoolClause;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.DisMaxClause;
 import dev.shardlog.index.store.Analyzers;
+import dev.shardlog.query.queries.BoolPrefix;
 import dev.shardlog.query.queries.Match;
 import dev.shardlog.query.queries.Query;
-import dev.shardlog.query.queries.TermPrefix;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.apache.lucene.index.Term;
+import org.jspecify.annotations.Nullable;
 
 /** Translates a {@code match}, and the fields that a {@code cross_fields} blends. */
 final class MatchTranslator {
     private MatchTranslator() {}
 
-    /** When the last word is a prefix. */
-    enum Prefix {
-        NEVER,
-        IF_IT_ENDS_THE_TEXT,
-        ALWAYS;
-
-        static Prefix of(boolean starred) {
-            return starred ? ALWAYS : IF_IT_ENDS_THE_TEXT;
-        }
-    }
-
-    static Clause translate(Translator translator, Match match, Prefix prefix, boolean scored) throws IOException {
-        Parts parts = partsOf(translator, match, prefix, scored);
+    /** @param typed null unless the last word may be a prefix */
+    static Clause translate(Translator translator, Match match, @Nullable BoolPrefix typed, boolean scored)
+            throws IOException {
+        Parts parts = partsOf(translator, match, typed, scored);
         if (parts.joined()) {
             return combine(match, parts.clauses());
         }
@@ -46,7 +38,8 @@ final class MatchTranslator {
      */
     record Parts(List<Clause> clauses, boolean joined) {}
 
-    static Parts partsOf(Translator translator, Match match, Prefix prefix, boolean scored) throws IOException {
+    static Parts partsOf(Translator translator, Match match, @Nullable BoolPrefix typed, boolean scored)
+            throws IOException {
         return translator
                 .budget()
                 .analysing(
@@ -54,13 +47,11 @@ final class MatchTranslator {
                         () -> analyse(
                                 translator,
                                 match,
-                                prefix == Prefix.ALWAYS
-                                        || (prefix != Prefix.NEVER
-                                                && Analyzers.endsInWord(match.analysis(), match.text())),
+                                typed != null && Analyzers.endsInWord(match.analysis(), match.text()) ? typed : null,
                                 scored));
     }
 
-    private static Parts analyse(Translator translator, Match match, boolean unfinished, boolean scored)
+    private static Parts analyse(Translator translator, Match match, @Nullable BoolPrefix unfinished, boolean scored)
             throws IOException {
         List<Clause> clauses = new ArrayList<>();
         List<Analyzers.Word> words = Analyzers.words(match.analysis(), match.text(), Query.MAX_CLAUSES + 1);
@@ -72,22 +63,18 @@ final class MatchTranslator {
                     translator,
                     match,
                     word.text(),
-                    unfinished && word.position() == words.getLast().position(),
+                    word.position() == words.getLast().position() ? unfinished : null,
                     scored));
         }
         return new Parts(clauses, clauses.size() > 1);
     }
 
-    static Clause word(Translator translator, Match match, String word, boolean unfinished, boolean scored)
+    static Clause word(Translator translator, Match match, String word, @Nullable BoolPrefix unfinished, boolean scored)
             throws IOException {
         String path = match.fields().getFirst().path();
-        if (unfinished) {
+        if (unfinished != null) {
             return translator.translate(
-                    new TermPrefix(
-                            path,
-                            Query.Access.INDEX,
-                            translator.term(path, word, false).text()),
-                    scored);
+                    unfinished.ending(translator.term(path, word, false).text()), scored);
         }
         return match.fuzziness() != null
                 ? FuzzyTranslator.translate(translator, path, word, match.fuzziness(), scored)

@@ -39,6 +39,7 @@ import dev.shardlog.query.queries.Query.Access;
 import dev.shardlog.query.queries.QueryString;
 import dev.shardlog.query.queries.ScoredTerm;
 import dev.shardlog.query.queries.Slice;
+import dev.shardlog.query.queries.SynonymTerms;
 import dev.shardlog.query.queries.TermPrefix;
 import dev.shardlog.query.queries.TermRange;
 import dev.shardlog.query.queries.Terms;
@@ -106,9 +107,8 @@ public final class Translator {
             case Ids ids -> constant(new EnclosedClause(index, "", TermsTranslator.translate(this, ids)), scored);
             case Nested nested -> nested(nested, scored ? nested.scoring() : Nested.Scoring.NONE);
             case Enclosed(String path, Query outer) -> new EnclosedClause(index, path, translate(outer, scored));
-            case Match match -> MatchTranslator.translate(this, match, MatchTranslator.Prefix.NEVER, scored);
-            case BoolPrefix(Match match, boolean starred) ->
-                MatchTranslator.translate(this, match, MatchTranslator.Prefix.of(starred), scored);
+            case Match match -> MatchTranslator.translate(this, match, null, scored);
+            case BoolPrefix typed -> MatchTranslator.translate(this, typed.match(), typed, scored);
             case FunctionScore functions -> FunctionTranslator.translate(this, functions, scored);
             case PatternMatch pattern -> constant(RangeTranslator.translate(this, pattern), scored);
             case PhrasePrefix phrase ->
@@ -126,6 +126,8 @@ public final class Translator {
             case Slice slice ->
                 new ValueClause(
                         Schema.TIE, Wanted.numbers(Ranges.between(slice.leastHash(), slice.greatestHash())), null);
+            case SynonymTerms(String path, List<String> terms) ->
+                new GraphTranslator(this, scored).synonyms(path, terms);
             case TermRange range -> constant(RangeTranslator.translate(this, range), scored);
             case Terms terms -> constant(TermsTranslator.translate(this, terms), scored);
         };

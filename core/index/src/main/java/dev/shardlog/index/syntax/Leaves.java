@@ -3,12 +3,13 @@ package dev.shardlog.index.syntax;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
-import dev.shardlog.documents.mapping.Shingles;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.index.store.Analyzers;
+import dev.shardlog.query.queries.Bool;
 import dev.shardlog.query.queries.BoolPrefix;
 import dev.shardlog.query.queries.Boost;
+import dev.shardlog.query.queries.ConstantScore;
 import dev.shardlog.query.queries.DisMax;
 import dev.shardlog.query.queries.Match;
 import dev.shardlog.query.queries.MatchNone;
@@ -16,11 +17,15 @@ import dev.shardlog.query.queries.MatchPhrase;
 import dev.shardlog.query.queries.PhrasePrefix;
 import dev.shardlog.query.queries.Query;
 import dev.shardlog.query.queries.QueryParser;
+import dev.shardlog.query.queries.ScoredTerm;
+import dev.shardlog.query.queries.SynonymTerms;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -31,6 +36,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** Makes the queries for the words, phrases, patterns and ranges of one query string. A null field stands for the default ones. */
 final class Leaves {
     private static final String SYNONYM_PHRASES = "auto_generate_synonyms_phrase_query";
+
+    /** What {@link #withWords} leaves out. */
+    private static final Query WORDLESS = new DisMax(List.of(), 0);
 
     private enum Operator {
         OR,
@@ -58,7 +66,10 @@ final class Leaves {
         this.type =
                 options.has("type") ? Json.scalar("type", options.get("type")) : simple ? "most_fields" : "best_fields";
         this.all = Json.choice(options, "default_operator", Operator.OR) == Operator.AND;
-        this.usual = Json.scalars(listing, options.path(listing));
+        // A field's last boost stands, even if the field is then listed again without one.
+        this.usual = Json.scalars(listing, options.path(listing)).stream()
+                .sorted(Comparator.comparing(listed -> listed.contains("^")))
+                .toList();
         this.everyField = usual.isEmpty() || usual.contains("*");
         this.lenient = Json.flag(options, "lenient", everyField);
     }
@@ -113,31 +124,57 @@ final class Leaves {
     Leaf prefix(@Nullable String field, String text) {
         boolean analysed = Json.flag(options, "analyze_wildcard", false);
         DisMax inAll = anyOf(field, path -> {
+            Field known = parser.mapping().searchable(path);
+            if (simple && analysed && known != null && known.type().isNumeric()) {
+                return new MatchNone();
+            }
             Analysis analysis = analysed ? analysisOf(path) : null;
             return analysis == null ? prefixIn(path, normalized(path, text)) : analysedPrefixIn(path, analysis, text);
         });
-        return !simple && !inAll.queries().isEmpty() && withWords(inAll) == null ? null : new Leaf(inAll);
+        Query left = inAll.queries().isEmpty() ? inAll : withWords(inAll);
+        return left != null ? new Leaf(left) : simple ? new Leaf(new MatchNone()) : null;
     }
 
+    /** A clause for each position, of which the last is a prefix. As in OpenSearch, the words of a synonym make no phrase. */
     private Query analysedPrefixIn(String path, Analysis analysis, String text) {
-        List<Analyzers.Word> words = syntax.wordsOf(analysis, text);
-        if (words.size() == 1 && !simple) {
-            return prefixIn(path, words.getFirst().text());
+        NavigableMap<Integer, List<String>> byPosition = new TreeMap<>();
+        syntax.wordsOf(analysis, text)
+                .forEach(word -> byPosition
+                        .computeIfAbsent(word.position(), first -> new ArrayList<>())
+                        .add(simple ? normalized(path, word.text()) : word.text()));
+        if (byPosition.isEmpty()) {
+            return WORDLESS;
         }
-        Query typed = on("match_bool_prefix", path, matching(text, "analyzer").put("operator", all ? "and" : "or"));
-        return typed instanceof BoolPrefix(Match match, boolean _) ? new BoolPrefix(match, true) : typed;
+        List<String> last = byPosition.sequencedValues().removeLast();
+        List<Query> each = new ArrayList<>();
+        byPosition.values().forEach(words -> each.add(wholeIn(path, words)));
+        if (last.size() > 1) {
+            each.add(joined(
+                    last.stream().map(word -> parser.ownPrefix(path, word)).toList(), false));
+        } else {
+            each.add(simple ? parser.ownPrefix(path, last.getFirst()) : prefixIn(path, last.getFirst()));
+        }
+        return each.size() == 1 && last.size() == 1 ? each.getFirst() : joined(each, all);
+    }
+
+    private static Query joined(List<Query> clauses, boolean required) {
+        return new Bool(required ? clauses : List.of(), List.of(), required ? List.of() : clauses, List.of(), 0);
+    }
+
+    /** Any of the words that share a position. */
+    private Query wholeIn(String path, List<String> words) {
+        Query first = on("term", path, Json.object().put("value", words.getFirst()));
+        if (words.size() > 1 && !(first instanceof ScoredTerm)) {
+            throw Failure.invalid(
+                    "synonyms before a prefix are not supported on field [" + path + "], which is not text");
+        }
+        return words.size() == 1 ? first : new SynonymTerms(path, words);
     }
 
     /** A {@code query_string} ranks by the term that a {@code search_as_you_type} has for the prefix. */
     private Query prefixIn(String path, String prefix) {
-        Field field = parser.mapping().searchable(path);
-        Shingles shingles = field == null ? null : field.options().values().shingles();
-        ObjectNode value = Json.object().put("value", prefix);
-        if (simple || shingles == null || prefix.isEmpty() || prefix.length() > Shingles.PREFIX_CHARS) {
-            return on("prefix", path, value);
-        }
-        String root = shingles.role() == Shingles.Role.WORDS ? path : path.substring(0, path.lastIndexOf('.'));
-        return on("term", root + "." + Shingles.OF_PREFIXES, value);
+        Query query = on("prefix", path, Json.object().put("value", prefix));
+        return !simple && query instanceof ConstantScore(Query term) ? term : query;
     }
 
     /** @param kind {@code wildcard} or {@code regexp} */
@@ -204,7 +241,7 @@ final class Leaves {
             }
             case Boost(Query inner, float factor) -> withWords(inner) == null ? null : factor == 1 ? inner : query;
             case Match match -> syntax.wordsOf(match.analysis(), match.text()).isEmpty() ? null : query;
-            case BoolPrefix(Match match, boolean _) -> withWords(match) == null ? null : query;
+            case BoolPrefix typed -> withWords(typed.match()) == null ? null : query;
             case PhrasePrefix(MatchPhrase phrase, int _) -> withWords(phrase) == null ? null : query;
             case MatchPhrase phrase ->
                 syntax.wordsOf(phrase.analysis(), phrase.text()).isEmpty() ? null : query;
@@ -244,10 +281,12 @@ final class Leaves {
         return parser.parse(Json.object().set(kind, Json.object().set(path, clause)));
     }
 
-    /** Null unless the field is text. */
+    /** Null unless the field is text, or a keyword for which a {@code simple_query_string} names an analyser. */
     private @Nullable Analysis analysisOf(String path) {
         Field field = parser.mapping().searchable(path);
-        return field == null || field.type() != FieldType.TEXT
+        return field == null
+                        || !(field.type() == FieldType.TEXT
+                                || (field.type() == FieldType.KEYWORD && simple && options.has("analyzer")))
                 ? null
                 : parser.mapping().searchAnalysisOf(field, options);
     }

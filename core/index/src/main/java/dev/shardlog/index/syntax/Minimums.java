@@ -18,7 +18,7 @@ record Minimums(StringSyntax syntax, MinimumMatch minimum) {
     static Query spread(Query run) {
         return switch (run) {
             case Match match -> match.spreadOut();
-            case BoolPrefix(Match match, boolean starred) -> new BoolPrefix(match.spreadOut(), starred);
+            case BoolPrefix typed -> new BoolPrefix(typed.match().spreadOut(), typed.shingles());
             default -> run;
         };
     }
@@ -28,7 +28,7 @@ record Minimums(StringSyntax syntax, MinimumMatch minimum) {
         return switch (query) {
             case Boost(Query inner, float factor) when underBoosts -> new Boost(apply(inner, true), factor);
             case Match match -> match.with(minimum);
-            case BoolPrefix(Match match, boolean starred) -> new BoolPrefix(match.with(minimum), starred);
+            case BoolPrefix typed -> new BoolPrefix(typed.match().with(minimum), typed.shingles());
             case Bool bool ->
                 new Bool(
                         bool.must(),
@@ -44,7 +44,7 @@ record Minimums(StringSyntax syntax, MinimumMatch minimum) {
 
     private int clausesOf(Query query) {
         return switch (query) {
-            case BoolPrefix(Match match, boolean _) -> clausesOf(match);
+            case BoolPrefix typed -> clausesOf(typed.match());
             case Match match
             when match.spread() -> {
                 List<Analyzers.Word> words = syntax.wordsOf(match.analysis(), match.text());

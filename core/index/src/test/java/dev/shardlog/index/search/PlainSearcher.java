@@ -43,6 +43,7 @@ import dev.shardlog.query.queries.Query;
 import dev.shardlog.query.queries.QueryString;
 import dev.shardlog.query.queries.ScoredTerm;
 import dev.shardlog.query.queries.Slice;
+import dev.shardlog.query.queries.SynonymTerms;
 import dev.shardlog.query.queries.TermPrefix;
 import dev.shardlog.query.queries.TermRange;
 import dev.shardlog.query.queries.Terms;
@@ -159,6 +160,7 @@ final class PlainSearcher {
                     PhrasePrefix _,
                     QueryString _,
                     Slice _,
+                    SynonymTerms _,
                     Nested _,
                     Enclosed _ -> throw new IllegalArgumentException("no search is generated with " + query);
             case TermRange range ->

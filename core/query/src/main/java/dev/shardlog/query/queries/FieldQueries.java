@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.mapping.Shingles;
 import dev.shardlog.documents.values.DateFormat;
 import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
@@ -223,6 +224,13 @@ final class FieldQueries {
         if (low.compareTo(high) <= 0) {
             ranges.add(new NumberRange(path, accessTo(field), low.longValue(), high.longValue()));
         }
+    }
+
+    /** Null unless the field is part of a {@code search_as_you_type}. */
+    @Nullable
+    Shingles shinglesOf(String path) {
+        Field field = mapping.searchable(path);
+        return field == null ? null : field.options().values().shingles();
     }
 
     Query prefix(String path, String prefix) {

@@ -1,7 +1,6 @@
 package dev.shardlog.query.queries;
 
 import dev.shardlog.documents.mapping.Analysis;
-import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Shingles;
 import dev.shardlog.runtime.WireName;
@@ -31,8 +30,7 @@ public record MatchPhrase(
     }
 
     static Query on(FieldQueries fields, String path, MatchOptions options) {
-        Field field = fields.mapping().searchable(path);
-        Shingles shingles = field == null ? null : field.options().values().shingles();
+        Shingles shingles = fields.shinglesOf(path);
         return options.onField(
                 fields,
                 // As in OpenSearch, a phrase's words are not joined to be sought among the starts of shingles.

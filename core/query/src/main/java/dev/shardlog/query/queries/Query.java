@@ -26,6 +26,7 @@ public sealed interface Query
                 TermPrefix,
                 ScoredTerm,
                 Slice,
+                SynonymTerms,
                 TermRange,
                 Terms {
     /** The most clauses of one query, counting each word and each spelling that fuzziness finds. */

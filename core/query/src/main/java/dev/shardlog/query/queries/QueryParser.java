@@ -90,6 +90,12 @@ public final class QueryParser {
         return fields.mapping();
     }
 
+    /** Any of the field's own terms that start so, even in a {@code search_as_you_type}. */
+    public Query ownPrefix(String path, String prefix) {
+        fields.countClause();
+        return fields.prefix(path, prefix);
+    }
+
     /** The fields that names and patterns such as {@code title^3} and {@code attributes.*} stand for, with their boosts. */
     public Map<String, Float> fieldsOf(List<String> listed) {
         return new MultiMatchParser(fields).fieldsOf(listed);
