@@ -14,7 +14,7 @@ A model went through the manual's table of differences. [wrong-470](bugs/wrong-4
 
 | Suspicion | Verdict |
 |---|---|
-| The rest of [wrong-22](bugs/wrong-22.md) | It can happen, and was not reproduced. A spelling that goes between a search's rounds keeps one of the `max_expansions` places, as in OpenSearch it does until a merge |
+| The rest of [wrong-22](bugs/wrong-22.md) | It was reproduced later, and fixed |
 | The rest of [wrong-27](bugs/wrong-27.md) | In the first 10 s of a cut an answer is old, but says so in `Shardlog-Lag-Millis`, and `max_staleness` refuses it. The manual promises no more |
 | The rest of [wrong-37](bugs/wrong-37.md) | `-0` is fixed. The others are above |
 | The answers without sources of [crash-1](bugs/crash-1.md) | The item has `get.error` in place of its source, so nothing wrong is said |

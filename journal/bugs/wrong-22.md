@@ -10,4 +10,12 @@
 
 **Cost.** Spellings are looked up in both rounds. Not measured.
 
-**Left.** If there are more spellings than `max_expansions`, one that has just gone can hold a place for that search.
+**The rest, fixed later.** With more spellings than `max_expansions`, one that had just gone held a place, so a search could find nothing although every state of the index had hits. One that had just come took a place only on its own indexer. A phrase prefix had both faults.
+
+No indexer can tell that a spelling has gone from the others. So each reports an `Expansion` with its hits, and `Rounds` asks again those whose spellings gain or lose a place. The synonyms of a phrase prefix now share one list, so that their common limit is checked too.
+
+**Not taken.** Planning the whole search again. It would never end while one replica answers the survey and another the search.
+
+**Tests.** `aSpellingThatWentAfterTheSurveyGivesUpItsPlaceOnEveryIndexer` and `aSpellingThatCameAfterTheSurveyTakesItsPlaceOnEveryIndexer`.
+
+**Its cost.** The spellings are sent once more. Such a search takes another round if the places change, and gets 503 after eight. Not measured. Scores still go by the survey's counts.

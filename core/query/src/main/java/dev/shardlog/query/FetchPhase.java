@@ -32,7 +32,6 @@ final class FetchPhase {
     private final Search search;
     private final Search brief;
     private final OptionalDouble ceiling;
-    private final @Nullable Statistics statistics;
 
     /** By scope, how many more sources to ask for on each side of a late page. It doubles, so changing documents cannot outrun it. */
     private final Map<Integer, Integer> margins = new HashMap<>();
@@ -46,17 +45,15 @@ final class FetchPhase {
      * @param brief what the group was asked first
      * @param ceiling if that was a draft, more than any match scores that it left out
      */
-    FetchPhase(
-            GroupSearch group, Search search, Search brief, OptionalDouble ceiling, @Nullable Statistics statistics) {
+    FetchPhase(GroupSearch group, Search search, Search brief, OptionalDouble ceiling) {
         this.ceiling = ceiling;
         this.group = group;
         this.search = search;
         this.brief = brief;
-        this.statistics = statistics;
     }
 
     /** Asks for what the best hits of all groups show to be lacking here. */
-    void complete(List<Ranking.Ranked> best, List<CompletableFuture<Done>> asked) {
+    void complete(List<Ranking.Ranked> best, @Nullable Statistics statistics, List<CompletableFuture<Done>> asked) {
         if (whole) {
             return;
         }
@@ -82,7 +79,7 @@ final class FetchPhase {
     }
 
     /** The same for a late page, which searches again for the sources that one index lacks, since places count within each. */
-    void completeLate(List<Ranking.Ranked> best, List<CompletableFuture<Done>> asked) {
+    void completeLate(List<Ranking.Ranked> best, @Nullable Statistics statistics, List<CompletableFuture<Done>> asked) {
         NavigableMap<Integer, IntSummaryStatistics> lacking = new TreeMap<>();
         Map<Source, Document> held = new HashMap<>();
         boolean mayHaveMore = false;
@@ -105,7 +102,7 @@ final class FetchPhase {
         }
         if (mayHaveMore) {
             whole = true;
-            asked.add(findKeeping(search.withTop(search.page().top(), 0, 0), held));
+            asked.add(findKeeping(search.withTop(search.page().top(), 0, 0), statistics, held));
         } else if (!lacking.isEmpty()) {
             IntSummaryStatistics places = lacking.firstEntry().getValue();
             int margin = margins.merge(
@@ -114,11 +111,14 @@ final class FetchPhase {
                     (last, first) -> Math.min(2 * last, search.page().top()));
             int top = whole ? search.page().top() : brief.page().top();
             asked.add(findKeeping(
-                    search.withTop(top, Math.max(0, places.getMin() - margin), places.getMax() + margin), held));
+                    search.withTop(top, Math.max(0, places.getMin() - margin), places.getMax() + margin),
+                    statistics,
+                    held));
         }
     }
 
-    private CompletableFuture<Done> findKeeping(Search wanted, Map<Source, Document> held) {
+    private CompletableFuture<Done> findKeeping(
+            Search wanted, @Nullable Statistics statistics, Map<Source, Document> held) {
         return group.find(wanted, statistics).thenApply(found -> {
             for (Part part : List.copyOf(group.parts())) {
                 List<SearchHit> hits = new ArrayList<>();

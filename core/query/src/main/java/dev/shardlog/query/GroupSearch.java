@@ -9,6 +9,7 @@ import dev.shardlog.query.hits.Paging;
 import dev.shardlog.query.hits.SearchHit;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.query.messages.IndexerMessages.Part;
+import dev.shardlog.query.model.Expansion;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
@@ -19,6 +20,8 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -36,6 +39,11 @@ final class GroupSearch {
     private List<Part> parts = List.of();
     private IndexerMessages.@Nullable Drafts drafts;
     private Runnable hurry = () -> {};
+    private @Nullable Search lastWanted;
+    private List<Expansion> expansions = List.of();
+
+    /** For each word, the latest that it has reported. */
+    private final Map<String, List<Statistics.Spelling>> spellings = new TreeMap<>();
 
     /** What {@link #parts} count as in the caller's memory. */
     private long bytes;
@@ -84,7 +92,7 @@ final class GroupSearch {
                 .thenApply(answer -> {
                     memory.add(answer.statistics().bytes());
                     lagMillis.accumulate(answer.lagMillis());
-                    return answer.statistics();
+                    return noted(answer.statistics());
                 });
     }
 
@@ -92,10 +100,29 @@ final class GroupSearch {
         return search(wanted, statistics, false);
     }
 
+    /** Has nothing but its spellings. */
+    Statistics spellings() {
+        return new Statistics(Map.of(), Map.of(), spellings);
+    }
+
+    /** From the last answer. */
+    List<Expansion> expansions() {
+        return expansions;
+    }
+
+    CompletableFuture<Done> findAgain(Statistics statistics) {
+        return find(requireNonNull(lastWanted), statistics);
+    }
+
     /** Searches and surveys at once. Its parts mean nothing until they have been {@linkplain #rescore rescored}. */
     CompletableFuture<Statistics> draft(Search wanted) {
         return search(wanted, null, true)
-                .thenApply(done -> requireNonNull(drafts).own());
+                .thenApply(done -> noted(requireNonNull(drafts).own()));
+    }
+
+    private Statistics noted(Statistics surveyed) {
+        spellings.putAll(surveyed.spellings());
+        return surveyed;
     }
 
     private CompletableFuture<Done> search(Search wanted, @Nullable Statistics statistics, boolean drafting) {
@@ -108,6 +135,9 @@ final class GroupSearch {
                     bytes = answer.found().bytes();
                     parts = new ArrayList<>(answer.found().parts());
                     drafts = answer.found().drafts();
+                    lastWanted = wanted;
+                    expansions = answer.found().expansions();
+                    expansions.forEach(word -> spellings.put(word.name(), word.nearest()));
                     return Done.DONE;
                 });
     }

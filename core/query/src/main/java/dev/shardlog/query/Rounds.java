@@ -43,6 +43,8 @@ final class Rounds {
     /** The last hits of a draft serve only to show that no other comes near the cut. */
     private static final int SPARE_HITS = 2;
 
+    private static final int MOST_RESPELLINGS = 8;
+
     private final Loop loop;
 
     /** A caller with a preference wants the same replicas each time. */
@@ -58,6 +60,7 @@ final class Rounds {
     private final Map<GroupSearch, FetchPhase> fetches = new LinkedHashMap<>();
     private @Nullable Statistics statistics;
     private boolean drafted;
+    private int respellings;
 
     /** @param groups each with its replicas in the order to ask them. All rounds keep to it, and so find caches warm */
     Rounds(
@@ -160,7 +163,7 @@ final class Rounds {
                 unsettled.add(group);
                 wasted += group.parts().isEmpty() ? 0 : 1;
             } else {
-                fetches.put(group, new FetchPhase(group, search, draft, OptionalDouble.of(ceilings[place]), sums));
+                fetches.put(group, new FetchPhase(group, search, draft, OptionalDouble.of(ceilings[place])));
             }
         }
         history.note(wasted / groups.size());
@@ -188,8 +191,7 @@ final class Rounds {
     private CompletableFuture<Rounds> find(List<GroupSearch> asked, List<Aggregation> aggregations) {
         Search whole = search.withAggregations(aggregations);
         Search first = brief.withAggregations(aggregations);
-        asked.forEach(
-                group -> fetches.put(group, new FetchPhase(group, whole, first, OptionalDouble.empty(), statistics)));
+        asked.forEach(group -> fetches.put(group, new FetchPhase(group, whole, first, OptionalDouble.empty())));
         return new FanOut(loop, asked, hurries)
                 .ask(group -> group.find(first, statistics))
                 .thenCompose(found -> complete());
@@ -197,6 +199,10 @@ final class Rounds {
 
     /** Documents may change between rounds and let other hits in, so it judges again until nothing is lacking. */
     private CompletableFuture<Rounds> complete() {
+        List<CompletableFuture<Done>> again = respell();
+        if (!again.isEmpty()) {
+            return Futures.all(again).thenCompose(done -> complete());
+        }
         if (!late && !drafted && brief.fetch().to() == search.page().top()) {
             return completedFuture(this);
         }
@@ -204,12 +210,34 @@ final class Rounds {
         List<CompletableFuture<Done>> asked = new ArrayList<>();
         for (FetchPhase fetch : fetches.values()) {
             if (late) {
-                fetch.completeLate(best, asked);
+                fetch.completeLate(best, statistics, asked);
             } else {
-                fetch.complete(best, asked);
+                fetch.complete(best, statistics, asked);
             }
         }
         return asked.isEmpty() ? completedFuture(this) : Futures.all(asked).thenCompose(done -> complete());
+    }
+
+    /** A spelling that came or went in one group changes which of the others' get a place. Those groups search again. */
+    private List<CompletableFuture<Done>> respell() {
+        if (statistics == null
+                || groups.stream().allMatch(group -> group.expansions().isEmpty())) {
+            return List.of();
+        }
+        Map<String, List<Statistics.Spelling>> spellings = Statistics.sum(
+                        groups.stream().map(GroupSearch::spellings).toList())
+                .spellings();
+        Statistics latest = new Statistics(statistics.sizes(), statistics.frequencies(), spellings);
+        statistics = latest;
+        List<GroupSearch> outdated = groups.stream()
+                .filter(group -> !group.expansions().stream()
+                        .allMatch(word -> word.holdsAmong(spellings.getOrDefault(word.name(), List.of()))))
+                .toList();
+        if (!outdated.isEmpty() && ++respellings > MOST_RESPELLINGS) {
+            throw Failure.retryable(
+                    "the terms that a fuzzy or unfinished word stands for kept changing during the search");
+        }
+        return outdated.stream().map(group -> group.findAgain(latest)).toList();
     }
 
     /**

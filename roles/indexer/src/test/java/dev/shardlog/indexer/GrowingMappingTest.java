@@ -11,9 +11,11 @@ import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -112,6 +114,10 @@ class GrowingMappingTest {
 
     /** Changes every product between the survey and the search. */
     private JsonNode overtakenAfterSurvey(String search, String change) {
+        return overtakenAfterSurvey(search, change, PRODUCTS);
+    }
+
+    private JsonNode overtakenAfterSurvey(String search, String change, int products) {
         Wires.Rule held = rig.world
                 .wires()
                 .hold(message -> !message.answer() && message.request() instanceof IndexerMessages.SearchPartitions);
@@ -119,7 +125,7 @@ class GrowingMappingTest {
                 .searching()
                 .search("shop", SearchParameters.NONE, search.replace('\'', '"').getBytes(UTF_8));
         rig.world.runUntil(Duration.ofSeconds(1), "the survey to end", () -> held.hits() > 0);
-        IntStream.range(0, PRODUCTS).forEach(n -> rig.append(Write.set("shop", "p" + n, change.replace('\'', '"'))));
+        IntStream.range(0, products).forEach(n -> rig.append(Write.set("shop", "p" + n, change.replace('\'', '"'))));
         rig.world.runFor(Duration.ofSeconds(2));
         held.lift();
         return rig.await(reply);
@@ -138,6 +144,29 @@ class GrowingMappingTest {
                 .formatted(field);
         assertThat(total(overtakenAfterSurvey(search, "{'title':'oak recalled','note':'recalled'}")))
                 .isZero();
+    }
+
+    static Stream<String> searchesWithOnePlace() {
+        return Stream.of(
+                "{'query':{'fuzzy':{'title':{'value':'disk','max_expansions':1}}}}",
+                "{'query':{'match_phrase_prefix':{'title':{'query':'oak d','max_expansions':1}}}}");
+    }
+
+    @ParameterizedTest
+    @MethodSource("searchesWithOnePlace")
+    void aSpellingThatWentAfterTheSurveyGivesUpItsPlaceOnEveryIndexer(String search) {
+        rig.append(Write.set("shop", "p0", "{\"title\":\"oak dask\"}"));
+        rig.refresh("shop");
+
+        assertThat(total(overtakenAfterSurvey(search, "{'title':'oak lamp'}", 1)))
+                .isEqualTo(PRODUCTS - 1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("searchesWithOnePlace")
+    void aSpellingThatCameAfterTheSurveyTakesItsPlaceOnEveryIndexer(String search) {
+        assertThat(total(overtakenAfterSurvey(search, "{'title':'oak dask'}", 1)))
+                .isOne();
     }
 
     private void addFields() {

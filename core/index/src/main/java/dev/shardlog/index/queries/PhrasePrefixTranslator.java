@@ -7,10 +7,9 @@ import dev.shardlog.query.queries.MatchPhrase;
 import dev.shardlog.query.queries.PhrasePrefix;
 import dev.shardlog.query.queries.Query;
 import java.io.IOException;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.util.IOFunction;
 
@@ -56,12 +55,10 @@ final class PhrasePrefixTranslator {
 
     private static List<Term> endings(Translator translator, String path, List<Term> prefixes, int most, boolean scored)
             throws IOException {
-        Set<Term> endings = new LinkedHashSet<>();
-        for (Term prefix : prefixes) {
-            for (Statistics.Spelling ending : translator.vocabulary().completions(prefix, most)) {
-                endings.add(translator.term(path, ending.term(), scored));
-            }
+        List<Term> endings = new ArrayList<>();
+        for (Statistics.Spelling ending : translator.vocabulary().completions(prefixes, most)) {
+            endings.add(translator.term(path, ending.term(), scored));
         }
-        return endings.stream().limit(most).toList();
+        return endings;
     }
 }

@@ -4,6 +4,7 @@ import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.queries.Fuzziness;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
@@ -15,8 +16,8 @@ public interface Vocabulary {
     /** The terms nearest to a word, nearest first. */
     List<Statistics.Spelling> spellings(Term word, Fuzziness fuzziness) throws IOException;
 
-    /** The first terms that start with a prefix, in their order. */
-    List<Statistics.Spelling> completions(Term prefix, int most) throws IOException;
+    /** The first terms that start with any of some prefixes, in the order of those and then in their own. */
+    List<Statistics.Spelling> completions(List<Term> prefixes, int most) throws IOException;
 
     /** How many documents have a term. Every term that gives a score must be asked about. */
     long frequency(Term term) throws IOException;
@@ -34,8 +35,10 @@ public interface Vocabulary {
     IndexSearcher searcherOf(LeafReader segment);
 
     /** Names a question about completions, the same on every indexer. */
-    static String nameOf(Term prefix, int most) {
-        return "* " + most + " " + prefix.field().length() + " " + prefix;
+    static String nameOf(List<Term> prefixes, int most) {
+        return prefixes.stream()
+                .map(prefix -> prefix.field().length() + " " + prefix.text().length() + " " + prefix)
+                .collect(Collectors.joining(" ", "* " + most + " ", ""));
     }
 
     /** Names a question about spellings, the same on every indexer. */

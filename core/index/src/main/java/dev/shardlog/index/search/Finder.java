@@ -76,7 +76,7 @@ public final class Finder {
             parts.add(aggregate(segments, search, parts.size(), translator, hits.find(scope, translator), budget));
             budget.endIndex();
         }
-        return new IndexerMessages.Parts(parts, budget.answerBytes(), budget.hasTimedOut(), null);
+        return new IndexerMessages.Parts(parts, budget.answerBytes(), budget.hasTimedOut(), null, scoring.expansions());
     }
 
     /** Surveys, and then searches by these partitions' own statistics, if the gateway will be able to correct the scores. */

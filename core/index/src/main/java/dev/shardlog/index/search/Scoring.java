@@ -1,12 +1,15 @@
 package dev.shardlog.index.search;
 
 import dev.shardlog.index.queries.Vocabulary;
+import dev.shardlog.query.model.Expansion;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.queries.Fuzziness;
 import dev.shardlog.query.scores.Bm25;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
@@ -26,6 +29,7 @@ final class Scoring implements Vocabulary {
     /** Counts what has come since the survey, which so decides scores, but never what matches. Null if it saw these very segments. */
     private final @Nullable TermCounter since;
 
+    private final Map<String, Expansion> expansions = new TreeMap<>();
     private boolean reweighed;
 
     Scoring(Statistics statistics, @Nullable TermCounter since) {
@@ -63,22 +67,31 @@ final class Scoring implements Vocabulary {
 
     @Override
     public List<Statistics.Spelling> spellings(Term word, Fuzziness fuzziness) throws IOException {
-        SortedSet<Statistics.Spelling> nearest =
-                new TreeSet<>(statistics.spellings().getOrDefault(Vocabulary.nameOf(word, fuzziness), List.of()));
-        if (since != null) {
-            nearest.addAll(since.spellings(word, fuzziness));
-        }
-        return nearest.stream().limit(fuzziness.maxExpansions()).toList();
+        return nearest(
+                Vocabulary.nameOf(word, fuzziness),
+                fuzziness.maxExpansions(),
+                since == null ? List.of() : since.spellings(word, fuzziness));
     }
 
     @Override
-    public List<Statistics.Spelling> completions(Term prefix, int most) throws IOException {
-        SortedSet<Statistics.Spelling> first =
-                new TreeSet<>(statistics.spellings().getOrDefault(Vocabulary.nameOf(prefix, most), List.of()));
+    public List<Statistics.Spelling> completions(List<Term> prefixes, int most) throws IOException {
+        return nearest(
+                Vocabulary.nameOf(prefixes, most), most, since == null ? List.of() : since.completions(prefixes, most));
+    }
+
+    private List<Statistics.Spelling> nearest(String name, int most, List<Statistics.Spelling> here) {
+        SortedSet<Statistics.Spelling> known =
+                new TreeSet<>(statistics.spellings().getOrDefault(name, List.of()));
+        known.addAll(here);
         if (since != null) {
-            first.addAll(since.completions(prefix, most));
+            expansions.put(name, Expansion.among(List.copyOf(known), name, most, here));
         }
-        return first.stream().limit(most).toList();
+        return known.stream().limit(most).toList();
+    }
+
+    /** What the gateway must check against those of the other indexers. */
+    List<Expansion> expansions() {
+        return List.copyOf(expansions.values());
     }
 
     @Override

@@ -11,8 +11,10 @@ import dev.shardlog.query.queries.Fuzziness;
 import dev.shardlog.query.queries.Query;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
@@ -71,14 +73,19 @@ final class TermCounter implements Vocabulary {
     }
 
     @Override
-    public List<Statistics.Spelling> completions(Term prefix, int most) throws IOException {
-        measure(prefix.field());
+    public List<Statistics.Spelling> completions(List<Term> prefixes, int most) throws IOException {
         List<Statistics.Spelling> first = new ArrayList<>();
-        for (Term term : Completions.of(prefix, most, segments)) {
-            frequency(term);
-            first.add(new Statistics.Spelling(term.text(), 1));
+        Set<Term> taken = new HashSet<>();
+        for (int place = 0; place < prefixes.size(); place++) {
+            measure(prefixes.get(place).field());
+            for (Term term : Completions.of(prefixes.get(place), most, segments)) {
+                if (first.size() < most && taken.add(term)) {
+                    frequency(term);
+                    first.add(new Statistics.Spelling(term.text(), -place));
+                }
+            }
         }
-        found.spellings().put(Vocabulary.nameOf(prefix, most), first);
+        found.spellings().put(Vocabulary.nameOf(prefixes, most), first);
         return first;
     }
 

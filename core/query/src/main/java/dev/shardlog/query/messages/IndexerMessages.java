@@ -5,6 +5,7 @@ import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.query.aggregations.Partial;
 import dev.shardlog.query.hits.SearchHit;
+import dev.shardlog.query.model.Expansion;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.query.plan.Search;
@@ -175,12 +176,18 @@ public final class IndexerMessages {
     /**
      * @param bytes about what they take on the heap
      * @param timedOut whether the search's {@code timeout} has left some documents unseen
+     * @param expansions none unless the search came with statistics
      */
     public record Parts(
             List<Part> parts,
             long bytes,
             boolean timedOut,
-            @Nullable Drafts drafts) {
+            @Nullable Drafts drafts,
+            List<Expansion> expansions) {
+        public Parts(List<Part> parts, long bytes, boolean timedOut, @Nullable Drafts drafts) {
+            this(parts, bytes, timedOut, drafts, List.of());
+        }
+
         public Parts(List<Part> parts, long bytes) {
             this(parts, bytes, false, null);
         }
