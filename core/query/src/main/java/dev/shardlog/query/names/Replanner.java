@@ -7,40 +7,54 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.messages.JsonReply;
 import dev.shardlog.query.routing.Access;
+import dev.shardlog.query.routing.ReplicaSelector;
 import dev.shardlog.runtime.Failure;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/** Commits a change that does no harm if it is made twice, and plans it again whenever it loses a race. It lives on a loop. */
+/**
+ * Commits a change, and plans it again whenever it loses a race. A commit whose outcome is unknown ends the request, since a new plan
+ * could be refused for what the first has done. It lives on a loop.
+ */
 record Replanner(Access access, IndexClient.Committer committer) {
     CompletableFuture<JsonReply> commit(Function<ClusterState, CompletableFuture<Command.Put>> plan) {
+        long startNs = access.loop.nowNs();
         return access.persist(() -> access.metadata
                         .sync()
-                        .thenCompose(state -> plan.apply(state).thenCompose(command -> commit(state, command)))
-                        .handle((state, error) -> onlyOvertaken(error)))
-                .thenApply(overtaken -> {
-                    if (overtaken.isPresent()) {
-                        throw overtaken.get();
+                        .thenCompose(state -> plan.apply(state).thenCompose(command -> commit(command, startNs)))
+                        .exceptionally(Replanner::onlyOvertaken))
+                .thenApply(failure -> {
+                    if (failure.isPresent()) {
+                        throw failure.get();
                     }
                     return JsonReply.of(200, Json.object().put("acknowledged", true));
                 });
     }
 
-    private CompletableFuture<ClusterState> commit(ClusterState state, Command.Put command) {
-        return command.writes().isEmpty()
-                ? completedFuture(state)
-                : committer
-                        .commit(command, access.loop.timings().metadataCall())
-                        .exceptionally(Access::retryConflict);
+    /** Gives the failure of a commit that may have landed, and throws any other. */
+    private CompletableFuture<Optional<Failure>> commit(Command.Put command, long startNs) {
+        if (command.writes().isEmpty()) {
+            return completedFuture(Optional.empty());
+        }
+        long leftNs = ReplicaSelector.PATIENCE.toNanos() - (access.loop.nowNs() - startNs);
+        return committer
+                .commit(command, Duration.ofNanos(Math.max(leftNs, access.loop.timings().metadataCall().toNanos())))
+                .exceptionally(Access::retryConflict)
+                .handle((state, error) -> {
+                    if (error != null && Failure.of(error).kind() != Failure.Kind.UNKNOWN) {
+                        throw Failure.of(error);
+                    }
+                    return Optional.ofNullable(error).map(Failure::of);
+                });
     }
 
     /** Throws any other error, to be tried again. An order that is overtaken stays so. */
-    private static Optional<Failure> onlyOvertaken(@Nullable Throwable error) {
-        if (error != null && !Failure.of(error).label().equals(Failure.OVERTAKEN)) {
+    private static Optional<Failure> onlyOvertaken(Throwable error) {
+        if (!Failure.of(error).label().equals(Failure.OVERTAKEN)) {
             throw Failure.of(error);
         }
-        return Optional.ofNullable(error).map(Failure::of);
+        return Optional.of(Failure.of(error));
     }
 }
