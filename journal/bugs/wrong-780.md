@@ -6,6 +6,6 @@
 
 **Cause.** A writer reported dead backends and its own pauses as idle time.
 
-**Test.** None but the tester's script, which was not run again.
+**Test.** `DeletionAgeTest.deadBackendsDoNotAgeIt`, with the writers restarted. It was written after the removal, and has not been run against the faulty code. Nor was the tester's script run again.
 
-**A lead,** by reading. Such an outage also counts if no takeover follows, although the manual leaves outages out of the 60 s.
+Such an outage also counted if no takeover followed: [wrong-850](wrong-850.md).

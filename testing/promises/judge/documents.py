@@ -9,6 +9,7 @@ from judge.witness import Sent, generation_of, is_replayed
 from recorder import NOT_SENT, TRANSIENT
 
 DELETION_MEMORY = 60
+OUTAGE_AFTER = 3
 
 
 def is_rejected(record, old):
@@ -59,10 +60,30 @@ def apply_append(record, old):
     return [old[0] + 1 if old else 1, record["position"], doc if record["op"] == "upsert" else old[2] | doc]
 
 
+def may_outlast_outages(run, record, deleter, deleted_at):
+    """Only its writer knows how long an outage lasted. It lies in a fault, and between two of the shard's releases."""
+    shard, first = deleter.place
+    invoked, counted, stalled = deleter.invoked, -inf, 0
+    for position in (position for position in run.log[shard] if first <= position <= record["position"]):
+        known = run.known_by[shard, position]
+        if known - invoked > OUTAGE_AFTER and run.faults_during(invoked, known):
+            stalled, counted = stalled + known - max(invoked, counted), known
+        if sent := run.owner.get((shard, position)):
+            invoked = max(invoked, sent.invoked)
+    return record["running"] - deleted_at < (DELETION_MEMORY + stalled) * 1e6
+
+
+def shows_memory(sent, deleted):
+    """Whether the answer to a write of an absent document is that of a shard which remembers its deletion."""
+    return sent.answer["status"] == 409 if "version" in sent.options else sent.answer.get("_version") == deleted + 1
+
+
 def apply_action(run, sent, record, old, deletions):
     key, options = (record["index"], record["id"]), sent.options
     deleted, deleted_at, deleter = deletions.get(key, (-1, -inf, None))
     remembered = record["running"] - deleted_at < DELETION_MEMORY * 1e6
+    if deleter and not old and not remembered and sent.answer:
+        remembered = may_outlast_outages(run, record, deleter, deleted_at) and shows_memory(sent, deleted)
     before = old[0] if old else deleted if remembered else -1
     version, new = options.get("version", max(before, 0) + 1), old
     if sent.verb == "update" and not old:

@@ -1,6 +1,7 @@
 package dev.shardlog.log;
 
 import dev.shardlog.runtime.Loop;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,9 +10,10 @@ import java.util.concurrent.TimeUnit;
  * that ages by timestamps would expire meanwhile, and a shard that an earlier release dated a year ahead would fill up.
  *
  * <p>Where it advances faster than the monotonic clock, the difference is <em>skipped</em>: it ages nothing. So is the time
- * between the last batch of one owner and the start of the next, who cannot tell it from a wrong date.
+ * between the last batch of one owner and the start of the next, who cannot tell it from a wrong date, and the time
+ * of an {@linkplain #outageBeginsIn outage}.
  */
-final class ShardClock {
+public final class ShardClock {
     private static final int NANOS_FOR_A_SLOW_MICRO = 2000;
 
     /** Readings of the cluster's time waver. Idempotency keys are kept ten times this much past their promise. */
@@ -26,6 +28,8 @@ final class ShardClock {
     /** What it has lately gained on the monotonic clock, and not skipped. */
     private long gainedMicros;
 
+    private long untilOutageMicros = Long.MAX_VALUE;
+
     ShardClock(Loop loop, LogOwner owner, long lastMicros, long skippedMicros) {
         this.skippedMicros = skippedMicros;
         this.loop = loop;
@@ -35,11 +39,18 @@ final class ShardClock {
     }
 
     /** By how much it is ahead of the cluster's time. */
-    long aheadMicros() {
+    public long aheadMicros() {
         return Math.max(0, lastMicros + (loop.nowNs() - lastNs) / NANOS_FOR_A_SLOW_MICRO - owner.nowMicros());
     }
 
+    /** Skips all time that lies further ahead than this, until the next call. */
+    public void outageBeginsIn(Duration period) {
+        var _ = now();
+        untilOutageMicros = Math.max(0, TimeUnit.MICROSECONDS.convert(period));
+    }
+
     Now now() {
+        long runningBefore = lastMicros - skippedMicros;
         long cluster = owner.nowMicros();
         long slowMicros = (loop.nowNs() - lastNs) / NANOS_FOR_A_SLOW_MICRO;
         lastNs += slowMicros * NANOS_FOR_A_SLOW_MICRO;
@@ -51,6 +62,9 @@ final class ShardClock {
             skippedMicros += skipMicros;
             gainedMicros -= skipMicros;
         }
+        long agedMicros = Math.min(lastMicros - skippedMicros - runningBefore, untilOutageMicros);
+        untilOutageMicros -= agedMicros;
+        skippedMicros = lastMicros - runningBefore - agedMicros;
         return new Now(cluster, lastMicros, skippedMicros);
     }
 }

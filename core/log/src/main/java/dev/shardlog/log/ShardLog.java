@@ -449,9 +449,8 @@ public final class ShardLog {
                         clock.now().runningMicros() - queue.pending().getFirst().runningMicros(), ChronoUnit.MICROS);
     }
 
-    /** By how much its next timestamp would be ahead of the cluster's time. */
-    public long aheadMicros() {
-        return clock.aheadMicros();
+    public ShardClock clock() {
+        return clock;
     }
 
     /** What the chain knows of {@link #current}. */

@@ -74,6 +74,15 @@ final class Contacts {
         return linkTo(backend).contact().isWithin(loop.timings().linkSilence());
     }
 
+    /** For how long no backend has been heard. */
+    Duration silence() {
+        long nowNs = loop.awakeNs();
+        return Duration.ofNanos(links.values().stream()
+                .mapToLong(link -> nowNs - link.heardNs)
+                .min()
+                .orElse(0));
+    }
+
     Jitter jitterOf(String backend) {
         return linkTo(backend).jitter;
     }

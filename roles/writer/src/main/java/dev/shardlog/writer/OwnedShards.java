@@ -27,7 +27,7 @@ final class OwnedShards {
     long aheadMicros() {
         return all.stream()
                 .flatMap(shard -> Stream.ofNullable(shard.writableLog()))
-                .mapToLong(ShardLog::aheadMicros)
+                .mapToLong(log -> log.clock().aheadMicros())
                 .max()
                 .orElse(0);
     }

@@ -237,6 +237,7 @@ public final class Writer {
         intake.expire();
         tables.recount(metadata.state());
         fallback.watch();
+        watchForOutages();
         budget.watch();
         dates.check();
         steer.request();
@@ -280,6 +281,18 @@ public final class Writer {
                 silent,
                 List.of(),
                 contacts.report(distrusted, fallback.cannotAppend())));
+    }
+
+    /** An outage begins once a shard has been unable to take writes for a while. A pause is one too, since it stops these calls. */
+    private void watchForOutages() {
+        long silentNs = contacts.silence().toNanos();
+        for (OwnedShard shard : shards.all()) {
+            ShardLog log = shard.log();
+            if (log != null) {
+                long stuckNs = log.isWritable() ? shard.progress.unreleased().toNanos() : loop.nowNs() - shard.gainedNs;
+                log.clock().outageBeginsIn(loop.timings().unwritable().minusNanos(Math.max(silentNs, stuckNs)));
+            }
+        }
     }
 
     private List<Integer> silentShards() {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
 import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deletion's version is forgotten after 60 s in which its shard took writes, however often that changes hands. */
 class DeletionAgeTest {
@@ -36,6 +39,55 @@ class DeletionAgeTest {
         }
         scene.world.runFor(Duration.ofSeconds(13));
         assertThat(putOlderVersion()).isEqualTo(201);
+    }
+
+    private void killBackendsFor(Duration outage) {
+        scene.cluster
+                .names(Role.BROKER, Role.OBJECT_LOG)
+                .forEach(name -> scene.cluster.node(name).kill());
+        scene.world.runFor(outage);
+        scene.cluster.names(Role.BROKER, Role.OBJECT_LOG).forEach(scene.cluster::reboot);
+    }
+
+    private void assertItHasMostOfItsTimeLeft() {
+        assertThat(putOlderVersion()).isEqualTo(409);
+        scene.world.runFor(Duration.ofSeconds(45));
+        assertThat(putOlderVersion()).isEqualTo(409);
+        scene.world.runFor(Duration.ofSeconds(16));
+        assertThat(putOlderVersion()).isEqualTo(201);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deadBackendsDoNotAgeIt(boolean writersRestart) {
+        killBackendsFor(Duration.ofSeconds(70));
+        if (writersRestart) {
+            restartWriters();
+        }
+        assertItHasMostOfItsTimeLeft();
+    }
+
+    @Test
+    void backendsThatAnswerButConfirmNothingDoNotAgeIt() {
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).pause());
+        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
+        scene.http.sendTo("writer-1", "PUT /shop/_doc/a?version_type=external&version=60", "{}", null, answer -> {});
+        scene.world.runFor(Duration.ofSeconds(70));
+        outage.lift();
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).resume());
+        assertItHasMostOfItsTimeLeft();
+    }
+
+    @Test
+    void aPauseOfEveryNodeDoesNotAgeIt() {
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).pause());
+        scene.world.runFor(Duration.ofSeconds(70));
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).resume());
+        assertItHasMostOfItsTimeLeft();
     }
 
     @Test

@@ -40,7 +40,10 @@ record Replanner(Access access, IndexClient.Committer committer) {
         }
         long leftNs = ReplicaSelector.PATIENCE.toNanos() - (access.loop.nowNs() - startNs);
         return committer
-                .commit(command, Duration.ofNanos(Math.max(leftNs, access.loop.timings().metadataCall().toNanos())))
+                .commit(
+                        command,
+                        Duration.ofNanos(Math.max(
+                                leftNs, access.loop.timings().metadataCall().toNanos())))
                 .exceptionally(Access::retryConflict)
                 .handle((state, error) -> {
                     if (error != null && Failure.of(error).kind() != Failure.Kind.UNKNOWN) {
