@@ -20,7 +20,7 @@ import tools.jackson.databind.node.StringNode;
  *
  * <pre>{"path": "variants", "key": {"sku": "A-1"}, "values": {"price": 24.5}}</pre>
  */
-final class NestedPatch implements JsonSpans.ObjectTest {
+public final class NestedPatch implements JsonSpans.ObjectTest {
     private final String path;
     private final Members key;
     private final String[] keyTexts;
@@ -58,11 +58,15 @@ final class NestedPatch implements JsonSpans.ObjectTest {
         return path == null || key == null || values == null ? null : new NestedPatch(path, JsonSpans.of(key), values);
     }
 
-    /** The source afterwards, which the caller has to check. */
-    static byte[] apply(Mapping mapping, Write write, byte[] source) {
+    private static NestedPatch checked(Write write) {
         JsonObject.checked(write.doc());
         WriteRules.checkDocument(write);
-        NestedPatch patch = requireNonNull(of(JsonSpans.of(write.doc())));
+        return requireNonNull(of(JsonSpans.of(write.doc())));
+    }
+
+    /** The source afterwards, which the caller has to check. */
+    static byte[] apply(Mapping mapping, Write write, byte[] source) {
+        NestedPatch patch = checked(write);
         // A replica that does not know the path yet has no object there, so it gives the same reason.
         if (!mapping.isNested(patch.path) || !JsonSpans.anyObject(source, patch.path, patch)) {
             throw Failure.invalid("the document has no nested object with this key at this path");
@@ -110,9 +114,12 @@ final class NestedPatch implements JsonSpans.ObjectTest {
         });
     }
 
-    /** A document with nothing but the values of a patch that has been {@linkplain #apply applied}. */
-    static byte[] asDocument(Write write) {
-        NestedPatch patch = requireNonNull(of(JsonSpans.of(write.doc())));
+    /** A document with nothing but the values of a patch. */
+    public static byte[] asDocument(Write write) {
+        NestedPatch patch = checked(write);
+        if (patch.path.length() > Mapping.MAX_PATH_CHARS) {
+            throw Failure.invalid("no nested object has so long a path");
+        }
         String json = new String(patch.values, UTF_8);
         for (String name : List.of(patch.path.split("\\.", -1)).reversed()) {
             json = "{" + StringNode.valueOf(name) + ":" + json + "}";

@@ -7,8 +7,10 @@ import dev.shardlog.cluster.Subscription;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.documents.writes.DocumentWalker;
+import dev.shardlog.documents.writes.NestedPatch;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Done;
@@ -17,11 +19,14 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.MemoryQueue;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -52,32 +57,39 @@ final class EarlierWrites {
         this.log = log;
     }
 
-    /** Completes once the writes that were acknowledged before the call, and could make or widen one of these fields, have been applied somewhere. */
+    /**
+     * Completes once the writes that were acknowledged before the call have been applied somewhere, if they could make or widen one of
+     * these fields, or need their room.
+     */
     CompletableFuture<Done> awaitFields(Mapping mapping, Set<String> paths) {
+        Set<String> all = new HashSet<>(mapping.fields().keySet());
+        all.addAll(paths);
         return await(mapping.name(), record -> {
+            Set<String> made;
             try {
-                return record.write().op().isForDocument()
-                        && record.write().op() != Op.DELETE
-                        && (mayMake(mapping, record.write().doc(), record, paths)
-                                || mayMake(
-                                        mapping,
-                                        Conditions.wholeDocument(record.write(), Conditions.of(record.write())),
-                                        record,
-                                        paths));
-            } catch (Failure malformed) {
-                return false;
+                made = fieldsMadeBy(mapping, record);
+            } catch (Failure | JacksonException misfit) {
+                // Only a replica can tell, since an add is judged by its sums.
+                return true;
             }
+            all.addAll(made);
+            return (all.size() > Mapping.MAX_FIELDS || paths.contains(ANY_FIELD))
+                    ? !made.isEmpty()
+                    : !Collections.disjoint(paths, made);
         });
     }
 
-    private static boolean mayMake(Mapping mapping, byte[] doc, LogRecord record, Set<String> paths) {
-        try {
-            Set<String> made =
-                    DocumentWalker.check(mapping, doc, record.rules()).keySet();
-            return paths.contains(ANY_FIELD) ? !made.isEmpty() : !Collections.disjoint(made, paths);
-        } catch (Failure | JacksonException rejected) {
-            return false;
+    private static Set<String> fieldsMadeBy(Mapping mapping, LogRecord record) {
+        Write write = record.write();
+        if (!write.op().isForDocument() || write.op() == Op.DELETE) {
+            return Set.of();
         }
+        Stream<byte[]> documents = write.op().isNested()
+                ? Stream.<byte[]>of(NestedPatch.asDocument(write))
+                : Stream.of(write.doc(), Conditions.wholeDocument(write, Conditions.of(write)));
+        return documents
+                .flatMap(doc -> DocumentWalker.check(mapping, doc, record.rules()).keySet().stream())
+                .collect(Collectors.toSet());
     }
 
     private CompletableFuture<Done> await(String index, Predicate<LogRecord> matters) {
