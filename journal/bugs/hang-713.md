@@ -8,4 +8,4 @@
 
 **Fix.** Such turns count only after eight in a row.
 
-**Test.** None: we found no way to force such a turn. In seven runs of its script on two busy cores, the 503 came 0.3 s after the read: within 1.5 s in six, and 2.06 s in one.
+**Test.** `EventLoopTest.aTurnThatSkipsItsSocketsDoesNotCountAsCatchingUp` steps the loop through turns that accept and turns that find nothing, and fails if one empty turn counts. For that, the loop takes its IO handler as an argument. In seven runs of its script on two busy cores, the 503 came 0.3 s after the read: within 1.5 s in six, and 2.06 s in one.

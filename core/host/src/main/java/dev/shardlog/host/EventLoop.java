@@ -4,6 +4,7 @@ import dev.shardlog.runtime.AwakeClock;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Timings;
 import dev.shardlog.runtime.Worker;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
@@ -55,6 +56,10 @@ public final class EventLoop implements Loop, AutoCloseable {
 
     /** After {@code onFatal} has been called, which happens at most once, the loop runs no more tasks. */
     public EventLoop(String name, Timings timings, Consumer<Throwable> onFatal) {
+        this(name, timings, onFatal, Sockets.ioHandler());
+    }
+
+    EventLoop(String name, Timings timings, Consumer<Throwable> onFatal, IoHandlerFactory io) {
         this.timings = timings;
         this.name = name;
         this.onFatal = onFatal;
@@ -66,7 +71,7 @@ public final class EventLoop implements Loop, AutoCloseable {
                 new SingleThreadIoEventLoop(
                         null,
                         new DefaultThreadFactory(name, true),
-                        Sockets.ioHandler(),
+                        io,
                         Integer.MAX_VALUE,
                         RejectedExecutionHandlers.reject(),
                         TASK_QUANTUM_MS) {
