@@ -23,7 +23,7 @@ If another store dies just as that one returns, listings that cover the key fail
 
 **Cost.** Such a listing first waits for the call to the dead store to fail, for up to 5 s.
 
-**What still waits for the dead store.** Tombstones stay. A listing still fails if the store died in the very pass that barred the put, before the horizon rose, since the key may then have a confirmed delete. A GET of that one key fails, and so a takeover that needs that object waits. For the GET, three ways were worked through on paper, and each can give a wrong answer:
+**What still waits for the dead store** is [hang-863](hang-863.md). Tombstones stay. A listing still fails if the store died in the very pass that barred the put, before the horizon rose, since the key may then have a confirmed delete. A GET of that one key fails, and so a takeover that needs that object waits. For the GET, three ways were worked through on paper, and each can give a wrong answer:
 
 | Way | Fails because |
 |---|---|

@@ -12,4 +12,4 @@
 
 **Cost.** A new disk's first append waits for one more sync, and up to 100 ms for the metadata.
 
-**Left.** Writes go on without the metadata. So two new brokers that never hear of their joins still count as emptied, and cannot know better. So do two that stop within one sync of hearing.
+**Left.** Writes go on without the metadata. So two new brokers that never hear of their joins still count as emptied, and cannot know better. So do two that stop within one sync of hearing. That is [hang-865](hang-865.md).

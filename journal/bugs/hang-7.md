@@ -33,7 +33,7 @@ The same kind had two more cases: a reader that had not heard of a committed lin
 **Tests.** `MetadataOutageTest.consumersGoOnPastARollThatWasDue`, `LinkInDoubtTest`, `RollTest`, and five new guards in the Spin model.
 
 **Cost,** unmeasured. A batch in a roll has 17 more bytes, and an answer to a consumer describes a segment. A takeover in mid-roll seals two segments in turn, and cannot overlap its commit with them. A deposed writer's orphans stay until its heir links.
-A planned cut waits for a roll. If an urgent cut replaces a roll and the metadata fails just then, that roll's writes wait for the shard's next write.
+A planned cut waits for a roll. If an urgent cut replaces a roll and the metadata fails just then, that roll's writes wait for the shard's next write ([hang-862](hang-862.md)). Damage in its new segment can close the shard ([hang-732](hang-732.md)).
 
 **Limit.** After `recover`, a rebuild takes the roll's segment if it reaches as far as the old one. If the old one reaches further, it keeps the records, and their name changes. Cutting it short could drop writes that an heir had shown.
 

@@ -4,4 +4,6 @@
 
 **Cause,** by reading. The write is skipped for the metadata, and a skipped write is tried again only in its turn.
 
-**Not tried.** A second pass from that write, once the metadata answers. It has no test of its own.
+**Not tried.** A second pass from that write, once the metadata answers. It is not small: `Overtaking` keeps one position from which a document's writes are skipped, and that also tells which writes are still to be applied in their turn. A mistake there doubles a write or drops one.
+
+**Test.** `CostlyTenantTest.soIsOneWhoseNewFieldHadToWaitForTheMetadata` is expected to fail. The same steps pass with no outage.

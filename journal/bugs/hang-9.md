@@ -21,4 +21,4 @@ A set that answers no knocks now gets no new loan, and is not among the three (`
 **So did the second.** Three sets that answered knocks and confirmed nothing, during an outage of the metadata, still took the loans. Simply not counting those would let a dead bucket take one loan for every service.
 A set that would be refused a loan now gets a trial append (`PlaceTrials`), and once it passes, sets that had stalled before it do not count against it.
 The tests are `shardsOnThreeServicesThatAnswerAndStoreNothingStarveNoOther` and, for the bound, `aDeadBucketTakesNoLoanForEachOfItsServices`.
-Each such set costs a trial every 30 s, or one a second at most while it fails them. Its large writes get 429 in the first second of the stall, and during a trial. Servers that pass small appends and swallow large ones can each take a loan.
+Each such set costs a trial every 30 s, or one a second at most while it fails them. Its large writes get 429 in the first second of the stall, and during a trial. Servers that pass small appends and swallow large ones can each take a loan, which is [hang-864](hang-864.md).

@@ -7,6 +7,7 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Presence;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.StorageFault;
@@ -107,16 +108,30 @@ class SoundDiskTest {
             scene.runMillis(5);
             writer.appendBlocks(1);
         }
+        assertSoundAfterConfirming(writer);
+    }
+
+    @Test
+    @KnownBug(id = "hang-865", failsWith = "the disks that count as sound")
+    void norDoThoseWhoseBrokersNeverHeardOfTheirJoins() {
+        TestAppender writer = openOnBrokersThatHaveNotSeenTheirJoins();
+        writer.appendBlocks(1);
+        assertSoundAfterConfirming(writer);
+    }
+
+    private void assertSoundAfterConfirming(TestAppender writer) {
         scene.await("confirmation", writer::allDurable);
         for (SimNode node : added) {
             node.kill();
             node.disk().losePower();
+            scene.registry.reconnect(node.name());
             start(scene.world.start(node.name(), node.disk()));
         }
 
         assertThat(NEW)
                 .filteredOn(
                         name -> scene.holding(name, SEGMENT).runsSinceEmpty().isEmpty())
+                .as("the disks that count as sound")
                 .hasSizeGreaterThanOrEqualTo(Placements.QUORUM);
     }
 

@@ -85,6 +85,36 @@ class CostlyTenantTest {
         assertThat(WorkMeter.ofThread().steps() - before).isLessThan(2 * WorkMeter.MOST_STEPS);
     }
 
+    @Test
+    @KnownBug(id = "hang-712", failsWith = "the write with the new field")
+    void soIsOneWhoseNewFieldHadToWaitForTheMetadata() {
+        assertANewFieldPassesASlowBacklog(List.of("indexer-1"));
+    }
+
+    @Test
+    void soIsOneWhoseNewFieldComesBehindASlowBacklog() {
+        assertANewFieldPassesASlowBacklog(List.of());
+    }
+
+    private static void assertANewFieldPassesASlowBacklog(List<String> cutOff) {
+        Shops shops = new Shops(new Rig(1, 1, 1, 1, 1), CLASSIC, TEXT);
+        Rig rig = shops.rig;
+        rig.slowWorkers.put("indexer-1", "invert");
+        rig.cutFromMetadata.addAll(cutOff);
+        logBacklog(shops);
+        rig.appendAll(List.of(Write.upsert("orders", "1", Shops.json("{'parcels':2}"))));
+        rig.world.runFor(Duration.ofSeconds(10));
+        rig.cutFromMetadata.clear();
+        rig.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(countNow(rig, "orders", "{}"))
+                .as("the write with the new field")
+                .isOne();
+        assertThat(countNow(rig, "shop", "{}"))
+                .as("what is applied of the backlog")
+                .isLessThan(1000);
+    }
+
     /** Logs 2,000 changes of a short text, in a document whose other text has so many words. */
     private static Shops patched(int words) {
         Shops shops = new Shops(
@@ -175,6 +205,26 @@ class CostlyTenantTest {
     @Test
     void soDoesAListOfItsRejections() {
         assertPassesTheBacklog(rig -> rig.client.rejections().page("orders", Cursor.FIRST, 10, ""));
+    }
+
+    @Test
+    void soDoesARefreshThatMatchesNoIndex() {
+        assertPassesTheBacklog(rig -> {
+            rig.commit(Creations.complete(rig.state));
+            return rig.client.refresh("absent-*", "");
+        });
+    }
+
+    @Test
+    @KnownBug(id = "hang-711", failsWith = "have not been forgotten yet")
+    void soDoesAListOfRejectionsAfterADeletion() {
+        assertPassesTheBacklog(rig -> {
+            rig.commit(Creations.complete(rig.state));
+            return rig.indexes
+                    .delete("orders", true)
+                    .thenCompose(deleted -> rig.indexes.create("orders", "{}".getBytes(UTF_8)))
+                    .thenCompose(created -> rig.client.rejections().page("orders", Cursor.FIRST, 10, ""));
+        });
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.bucket.Holders;
 import dev.shardlog.objectstore.StoreMessages.StoreScan;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -129,6 +130,19 @@ class AbsenceTest {
         assertThat(world.await(store.list(2, "")).entries())
                 .extracting(KeyVersion::key)
                 .containsExactly("b0", "b1", "b2");
+    }
+
+    @Test
+    @KnownBug(id = "hang-863", failsWith = "a get with one node dead")
+    void soDoesAGetOfThatKey() {
+        Wires.Rule cutOff = cutOffNodeTwoWithAPutThatOnlyItHas();
+        store.hosts[1].kill();
+        cutOff.lift();
+        world.runFor(LONG.multipliedBy(2));
+        assertThat(get(0, "b0")).contains(1);
+        var get = store.get(0, "a");
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(get).as("a get with one node dead").isCompleted();
     }
 
     /** One that restarts behind such a link never catches up. */

@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
@@ -127,14 +128,55 @@ class CrowdedSwitchTest {
         load(scene);
         scene.cluster.node("object-log-1").cpu().occupy(Duration.ofMillis(300).toNanos());
         scene.runMillis(5000);
-        scene.cluster
-                .bucket()
-                .hold(call -> scene.cluster.state().shards().stream()
-                        .anyMatch(shard -> shard.backend().equals(OBJECTS)));
+        passOnlyProbes(scene);
         orderGuarded(scene, OBJECTS);
 
         scene.runMillis(12_000);
         assertThat(plan(scene).phase()).isEqualTo(Plan.Phase.ROLLED_BACK);
+    }
+
+    @Test
+    @KnownBug(id = "hang-861", failsWith = "the switch to a store that takes no data")
+    void norDoHiccupsEveryFewSeconds() {
+        Scene scene = new Scene(1, ONE_OF_EACH, BROKERS);
+        load(scene);
+        scene.app.every(
+                Duration.ofSeconds(2),
+                () -> scene.cluster
+                        .node("object-log-1")
+                        .cpu()
+                        .occupy(Duration.ofMillis(300).toNanos()));
+        scene.runMillis(5000);
+        passOnlyProbes(scene);
+        orderGuarded(scene, OBJECTS);
+
+        scene.runMillis(60_000);
+        assertThat(plan(scene).phase())
+                .as("the switch to a store that takes no data")
+                .isEqualTo(Plan.Phase.ROLLED_BACK);
+    }
+
+    private static void passOnlyProbes(Scene scene) {
+        scene.cluster
+                .bucket()
+                .hold(call -> scene.cluster.state().shards().stream()
+                        .anyMatch(shard -> shard.backend().equals(OBJECTS)));
+    }
+
+    @Test
+    void aGuardedSwitchToServicesThatArePausedHalfOfTheTimeFinishes() {
+        Scene scene = new Scene(1, TWO_OF_EACH, BROKERS);
+        load(scene);
+        for (String name : List.of("object-log-1", "object-log-2")) {
+            SimNode service = scene.cluster.node(name);
+            scene.app.every(Duration.ofMillis(1500), () -> {
+                service.pause();
+                scene.world.after(Duration.ofMillis(700), service::resume);
+            });
+        }
+        scene.runMillis(5000);
+        orderGuarded(scene, OBJECTS);
+        assertFinishes(scene);
     }
 
     @Test

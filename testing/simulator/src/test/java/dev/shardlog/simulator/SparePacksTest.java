@@ -19,7 +19,10 @@ import dev.shardlog.cluster.client.Membership;
 import dev.shardlog.log.Gap;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import java.time.Duration;
@@ -139,6 +142,47 @@ final class SparePacksTest {
         assertThat(copiesBegun(scene)).as("with room for one and a half").isOne();
         scene.until("the drain", () -> !scene.cluster.state().isInUse(OBJECTS));
         assertThat(scene.verify()).isEqualTo(4);
+    }
+
+    @Test
+    void aDrainWithRoomForOneOfFourSegmentsUsesWhatEachFrees() {
+        assertDrainsWithRoomFor(1.5);
+    }
+
+    @Test
+    @KnownBug(id = "hang-721", failsWith = "room in the bundled store")
+    void aDrainWithRoomForHalfASegmentEnds() {
+        assertDrainsWithRoomFor(0.5);
+    }
+
+    private static void assertDrainsWithRoomFor(double segments) {
+        Scene scene = new Scene(1, new SimCluster.Shape(4, 3, 1, 1, 3, 1, 0, Duration.ofHours(1)), OBJECTS);
+        int segmentBytes = 400 << 10;
+        for (int shard : scene.clients.allShards()) {
+            List<Write> large = List.of(scene.history.newWrite(0, scene.clients.idIn(shard), segmentBytes));
+            scene.world.await(
+                    scene.router.appendNumbered(ProducerId.issue(scene.app), 1, large, Duration.ofSeconds(10)));
+        }
+        archiving(scene).switchTo(BROKERS);
+        SimBucket bucket = scene.cluster.bucket();
+        long capacity = bucket.storedBytes() + (long) (segments * segmentBytes);
+        bucket.setCapacity(capacity);
+        Membership store = storeIn(scene);
+        scene.app.every(
+                Duration.ofSeconds(1),
+                () -> store.report(new Condition(
+                        "",
+                        Map.of(
+                                Condition.FREE_BYTES,
+                                Math.max(0, capacity - bucket.storedBytes()),
+                                Condition.STORED_BYTES,
+                                bucket.storedBytes()))));
+        scene.runMillis(15_000);
+        drainToBrokers(scene);
+        scene.runMillis(60_000);
+        assertThat(scene.cluster.state().isInUse(OBJECTS))
+                .as("still draining: %s", scene.cluster.trouble())
+                .isFalse();
     }
 
     private static long copiesBegun(Scene scene) {

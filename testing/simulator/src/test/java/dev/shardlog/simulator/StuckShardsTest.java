@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,16 +91,51 @@ class StuckShardsTest {
 
     @Test
     void aDeadBucketTakesNoLoanForEachOfItsServices() {
+        assertFewLoans(call -> true);
+    }
+
+    @Test
+    @KnownBug(id = "hang-864", failsWith = "what the writer holds")
+    void norDoesOneThatLosesOnlyLargeObjects() {
+        assertFewLoans(call -> call.bytes() > LARGE_BYTES);
+    }
+
+    private static void assertFewLoans(Predicate<SimBucket.Call> lost) {
         Scene scene = new Scene(1, new SimCluster.Shape(16, 1, 1, 1, 3, 8, 0, Duration.ofDays(1)), OBJECTS);
         scene.runMillis(6000);
         scene.cluster.node("metadata-1").kill();
-        scene.cluster.bucket().hold(call -> true);
+        scene.cluster.bucket().hold(lost);
         for (int round = 0; round < 4; round++) {
             scene.clients.allShards().forEach(shard -> scene.app.detach(writeLarge(scene, shard)));
             scene.runMillis(3000);
         }
         assertThat(scene.cluster.condition("writer-1").figures().get("unreleased_bytes"))
+                .as("what the writer holds")
                 .isBetween(4L * LARGE_BYTES, 5L * LARGE_BYTES);
+    }
+
+    @Test
+    @KnownBug(id = "hang-864", failsWith = "is overloaded")
+    void shardsOnServicesThatLoseOnlyLargeObjectsStarveNoOther() {
+        Scene scene = new Scene(1, new SimCluster.Shape(16, 1, 1, 1, 3, 8, 0, Duration.ofDays(1)), OBJECTS);
+        scene.runMillis(6000);
+        int healthy = 7;
+        String sound = scene.open(healthy).placement().holders().getFirst().name();
+        List<Integer> stuck = scene.clients.allShards().stream()
+                .filter(shard -> !scene.open(shard).placement().names(sound))
+                .toList();
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
+        scene.cluster
+                .bucket()
+                .hold(call -> call.bytes() > LARGE_BYTES && !call.node().equals(sound));
+        for (int round = 0; round < 14; round++) {
+            stuck.forEach(shard -> scene.app.detach(writeLarge(scene, shard)));
+            scene.runMillis(3000);
+            var large = writeLarge(scene, healthy);
+            scene.runMillis(3000);
+            assertThat(scene.open(healthy).placement().names(sound)).isTrue();
+            assertThat(large).as("a large write to a healthy shard").isCompleted();
+        }
     }
 
     private static CompletableFuture<?> writeLarge(Scene scene, int shard) {

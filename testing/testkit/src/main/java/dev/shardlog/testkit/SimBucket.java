@@ -52,7 +52,7 @@ public final class SimBucket {
      *
      * @param key the key, the prefix of a listing, or the first key of a delete
      */
-    public record Call(String node, Verb verb, String key) {}
+    public record Call(String node, Verb verb, String key, long bytes) {}
 
     /** A lognormal distribution. */
     public record Latency(double p50Ms, double p99Ms) {
@@ -422,7 +422,7 @@ public final class SimBucket {
                 Verb verb, String key, Latency latency, long bytes, Duration timeout, Supplier<T> action) {
             counts[ordinal(verb)]++;
             node.cpu().chargeBucketCall(bytes);
-            Call call = new Call(node.name(), verb, key);
+            Call call = new Call(node.name(), verb, key, bytes);
             CompletableFuture<T> result = new CompletableFuture<>();
             Loop.Timer timer = node.schedule(
                     timeout, () -> result.completeExceptionally(Failure.unknown("the store did not answer in time")));
