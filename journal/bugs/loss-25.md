@@ -52,4 +52,10 @@ Every disk and the bucket go back together, as with a backup of a cluster and it
 
 So it is if the bucket is away for the start's first 7 s. No node can tell that from a power loss in an outage of the bucket, and there writes must go on. `aBackupOfEveryDiskTakesNoWriteHoweverLateTheBucketAnswers` is expected to fail.
 
-Three narrower cases raise no doubt, and have no test: a backup from before the archive's first object, one in which every service is declared lost, and one beside a member that kept running while it was cut off since before the backup.
+Three narrower cases raised no doubt. `ColdStartTest` shows each, with a bucket that is 5 s late.
+
+| The backup | State | Test |
+|---|---|---|
+| Has every service declared lost | Fixed: the doubt then waits for the indexers. So such a start needs one of them, or their `declare-lost` | `aBackupWhoseServicesAreDeclaredLostTakesNoWrite`, which failed first |
+| Is from before the archive's first object | Open, and no fix was built. It looks like a new cluster, so every first start would wait for the bucket | `aBackupFromBeforeTheArchiveTakesNoWrite` |
+| Starts beside a member that kept running, cut off since before it | Open, and no fix was built. It looks like a rolling restart, which must not need the bucket | `aBackupBesideAMemberThatWasCutOffBeforeItTakesNoWrite` |

@@ -2,7 +2,6 @@ package dev.shardlog.cluster;
 
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Failure;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,12 +26,12 @@ public final class ArchiveDoubt {
                 ? Optional.empty()
                 : Optional.of("every metadata member has restarted, so no writer or indexer joins until the metadata"
                         + " has been compared with its archive in the bucket, or after 'declare-lost' of "
-                        + String.join(", ", readers(state, state.members().values())));
+                        + String.join(", ", readers(state)));
     }
 
     static void raise(Draft draft) {
         if (ArchiveState.isKept(draft.before)
-                && !readers(draft.before, draft.before.members().values()).isEmpty()) {
+                && !readers(draft.before).isEmpty()) {
             draft.values().put(KEY, new Stored(draft.version(), new byte[0]));
         }
     }
@@ -47,23 +46,27 @@ public final class ArchiveDoubt {
         });
     }
 
-    /** An operator who gives up every way to the bucket gives up the comparison. */
+    /** An operator who gives up every node that it waits for gives up the comparison. */
     static void noteLoss(Draft draft) {
-        if (since(draft.before) > 0
-                && readers(draft.before, draft.members().values()).isEmpty()) {
-            lift(draft);
+        if (since(draft.before) > 0) {
+            List<String> readers = readers(draft.before);
+            if (draft.members().values().stream()
+                    .filter(node -> readers.contains(node.name()))
+                    .allMatch(node -> node.liveness() == Liveness.LOST)) {
+                lift(draft);
+            }
         }
     }
 
-    /** Those that are not lost of the first bucket's services, or of the indexers if it has none. */
-    private static List<String> readers(ClusterState state, Collection<Member> members) {
-        List<Member> users = members.stream()
+    /** The first bucket's services that are not lost, or such indexers if there is none. */
+    private static List<String> readers(ClusterState state) {
+        List<Member> users = state.members().values().stream()
                 .filter(node -> ArchiveState.isKeptBy(node) && !state.isLeaving(node.name()))
+                .filter(node -> node.liveness() != Liveness.LOST)
                 .toList();
         boolean hasServices = users.stream().anyMatch(node -> node.role() == Role.OBJECT_LOG);
         return users.stream()
                 .filter(node -> hasServices == (node.role() == Role.OBJECT_LOG))
-                .filter(node -> node.liveness() != Liveness.LOST)
                 .map(Member::name)
                 .toList();
     }

@@ -8,9 +8,11 @@ import dev.shardlog.cluster.Seen;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -23,27 +25,33 @@ final class ColdStartTest {
     private final SimCluster cluster =
             new SimCluster(world, new SimCluster.Shape(1, 3, 1, 1, 3, 1, 1, Duration.ofDays(1)), SimCluster.BROKERS);
     private final Http http = new Http(cluster, "shopper");
-    private final Map<String, SimDisk> oldDisks = new HashMap<>();
+    private final Map<String, SimDisk> oldDisks = new LinkedHashMap<>();
     private final Map<String, Seen> oldVersions = new HashMap<>();
-    private final Map<String, byte[]> oldBucket;
+    private final Map<String, byte[]> oldBucket = new HashMap<>();
 
-    ColdStartTest() {
+    private void backUpAndStop() {
         cluster.awaitGreen();
+        backUp();
+        cluster.names().forEach(name -> cluster.node(name).kill());
+    }
+
+    /** One write is in the backup, and one comes after it. */
+    private void backUp() {
         http.await("PUT /rows/_doc/1", "{}");
         runSeconds(3);
         for (String name : cluster.names()) {
             oldDisks.put(name, cluster.node(name).disk().copy());
             oldVersions.put(name, cluster.process(name).metadata().seen());
         }
-        oldBucket = Map.copyOf(cluster.bucket().objects());
+        oldBucket.putAll(cluster.bucket().objects());
         http.await("PUT /rows/_doc/2", "{\"price\":1}");
         runSeconds(3);
-        cluster.names().forEach(name -> cluster.node(name).kill());
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 5})
     void aBackupOfEveryDiskTakesNoWrite(int lateSeconds) {
+        backUpAndStop();
         assertBackupIsStoppedByABucketThatIsLate(lateSeconds);
     }
 
@@ -51,6 +59,7 @@ final class ColdStartTest {
     @Test
     @KnownBug(id = "loss-25", failsWith = "a write is taken")
     void aBackupOfEveryDiskTakesNoWriteHoweverLateTheBucketAnswers() {
+        backUpAndStop();
         assertBackupIsStoppedByABucketThatIsLate(60);
     }
 
@@ -67,6 +76,7 @@ final class ColdStartTest {
     @Test
     @KnownBug(id = "loss-25", failsWith = "a write is taken")
     void aBackupOfEveryDiskAndOfTheBucketTakesNoWrite() {
+        backUpAndStop();
         cluster.bucket().objects().clear();
         cluster.bucket().objects().putAll(oldBucket);
         startFromBackup();
@@ -75,7 +85,51 @@ final class ColdStartTest {
     }
 
     @Test
+    void aBackupWhoseServicesAreDeclaredLostTakesNoWrite() {
+        cluster.awaitGreen();
+        cluster.node("object-log-1").kill();
+        runSeconds(5);
+        http.await("POST /_cluster/nodes/object-log-1/_declare_lost", "");
+        cluster.turnOff("object-log-1");
+        backUp();
+        cluster.names().forEach(name -> cluster.node(name).kill());
+
+        assertBackupIsStoppedByABucketThatIsLate(5);
+    }
+
+    /** Nothing in it differs from a new cluster, which starts without its bucket. */
+    @Test
+    @KnownBug(id = "loss-25", failsWith = "a write is taken")
+    void aBackupFromBeforeTheArchiveTakesNoWrite() {
+        SimBucket.Rule unarchived = cluster.bucket().refuse(call -> true);
+        runSeconds(5);
+        backUp();
+        unarchived.lift();
+        cluster.awaitGreen();
+        runSeconds(3);
+        cluster.names().forEach(name -> cluster.node(name).kill());
+
+        assertBackupIsStoppedByABucketThatIsLate(5);
+    }
+
+    /** That member has been at work, so the others take their start for a rolling restart. */
+    @Test
+    @KnownBug(id = "loss-25", failsWith = "a write is taken")
+    void aBackupBesideAMemberThatWasCutOffBeforeItTakesNoWrite() {
+        cluster.awaitGreen();
+        Wires.Rule cut = world.wires().isolate("metadata-3");
+        backUp();
+        oldDisks.remove("metadata-3");
+        cluster.names().stream().filter(oldDisks::containsKey).forEach(name -> cluster.node(name).kill());
+        runSeconds(1);
+        cut.lift();
+
+        assertBackupIsStoppedByABucketThatIsLate(5);
+    }
+
+    @Test
     void afterAPowerLossWritesWaitOnlyForTheBucket() {
+        backUpAndStop();
         SimBucket.Rule outage = cluster.bucket().refuse(call -> true);
         cluster.names().forEach(cluster::reboot);
         runSeconds(5);
@@ -89,6 +143,7 @@ final class ColdStartTest {
 
     @Test
     void anIndexerAsksTheArchiveIfNoServiceReturns() {
+        backUpAndStop();
         cluster.names().stream().filter(name -> !name.equals("object-log-1")).forEach(cluster::reboot);
         runSeconds(10);
 
@@ -97,6 +152,7 @@ final class ColdStartTest {
 
     @Test
     void anOperatorCanGoOnWithNoNodeThatReadsTheBucket() {
+        backUpAndStop();
         cluster.names().stream()
                 .filter(name -> !name.equals("object-log-1") && !name.equals("indexer-1"))
                 .forEach(cluster::reboot);
@@ -111,6 +167,7 @@ final class ColdStartTest {
 
     @Test
     void membersThatRestartInTurnNeedNoBucket() {
+        backUpAndStop();
         cluster.names().forEach(cluster::reboot);
         runSeconds(5);
         cluster.awaitGreen();
@@ -125,7 +182,7 @@ final class ColdStartTest {
     }
 
     private void startFromBackup() {
-        for (String name : cluster.names()) {
+        for (String name : oldDisks.keySet()) {
             cluster.rewindSeenVersion(name, requireNonNull(oldVersions.get(name)));
             cluster.start(name, requireNonNull(oldDisks.get(name)));
         }
