@@ -13,7 +13,7 @@ A pack is read back before it counts, and before the next is put. So an heir and
 
 **Cost.** One small put and one whole get for each pack. After `declare-lost` of two brokers, a shard waits for the bucket unless `archive=off`.
 
-**It leaves** a pack that rots after it was read back. That is noticed only when its segment is due to leave the brokers. Packs of 0.5.0 have no names, so only a listing finds them.
+**It leaves** a pack that rots after it was read back. That is noticed only when its segment is due to leave the brokers. If their disks are lost first, that is [hang-640](hang-640.md). Packs of 0.5.0 have no names, so only a listing finds them.
 
 **A test that passed by its seed.** `crashesInTheMiddleOfMovesLoseNothing` wanted a moved segment's bytes off every disk after 8 s. With the new requests, seed 1 still had them, on brokers that already answered "trimmed".
 By `Regrouper`'s rules a shared file is rewritten only once it has settled, and later segments were still moving. The test now waits for that.

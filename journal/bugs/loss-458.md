@@ -6,7 +6,7 @@
 
 **Fix.** Each trial asks for the bucket's rules (`S3Lifecycle`). A rule whose object is gone stands for ten minutes, or until an object that is as large shows none.
 
-**It leaves** a cold rule unseen where the keys lack `s3:GetLifecycleConfiguration`: nothing else shows one ahead of time, and requiring the right would stop sound clusters. Such objects can be restored in the store.
+**It leaves** a cold rule unseen where the keys lack `s3:GetLifecycleConfiguration`: nothing else shows one ahead of time, and requiring the right would stop sound clusters. Such objects can be restored in the store. That is [hang-853](hang-853.md).
 
 **Cost.** One request for each trial.
 

@@ -15,6 +15,6 @@ The same mistake was in a broker's drafts of receipts, and in the object store's
 
 **Cost,** unmeasured. On those roles, each use of a small file first opens it and reads 4 bytes. After a swap under a running node, the role sees its file again only at the next start.
 
-**Not covered.** An object or a member's file that has lost both its name and its first 4 bytes is not recognized. A list of receipts or an inventory at the top counts as missing.
+**Not covered.** An object or a member's file that has lost both its name and its first 4 bytes is not recognized. A list of receipts or an inventory at the top counts as missing. A member's own drafts are [hang-852](hang-852.md).
 
 **What failed.** Rescuing the store's drafts only at a start: a running store overwrote `store.draft` with its next inventory.

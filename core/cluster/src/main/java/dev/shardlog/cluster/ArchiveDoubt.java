@@ -30,8 +30,7 @@ public final class ArchiveDoubt {
     }
 
     static void raise(Draft draft) {
-        if (ArchiveState.isKept(draft.before)
-                && !readers(draft.before).isEmpty()) {
+        if (ArchiveState.isKept(draft.before) && !readers(draft.before).isEmpty()) {
             draft.values().put(KEY, new Stored(draft.version(), new byte[0]));
         }
     }

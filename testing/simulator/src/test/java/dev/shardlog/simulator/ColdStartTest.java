@@ -120,7 +120,9 @@ final class ColdStartTest {
         Wires.Rule cut = world.wires().isolate("metadata-3");
         backUp();
         oldDisks.remove("metadata-3");
-        cluster.names().stream().filter(oldDisks::containsKey).forEach(name -> cluster.node(name).kill());
+        cluster.names().stream()
+                .filter(oldDisks::containsKey)
+                .forEach(name -> cluster.node(name).kill());
         runSeconds(1);
         cut.lift();
 
