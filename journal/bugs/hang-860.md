@@ -7,3 +7,5 @@
 **Cause.** Not known.
 
 **What failed.** No switch was rolled back in 24 simulated runs with those pauses: in step and out of step, at three rates of writes, and with every other node starved too. `CrowdedSwitchTest.aGuardedSwitchToServicesThatArePausedHalfOfTheTimeFinishes` is one of them, and passes.
+
+Nor was any of four on real processes, with one such service, 8 shards and about 700 writes a second on three cores.
