@@ -17,6 +17,6 @@
 
 **Fix.** `Leaves` makes a clause for each position. The flag that [wrong-621](wrong-621.md) gave `BoolPrefix` is gone.
 
-**Test.** The requests to `starred` in `typing.txt`. Of 4,000 generated prefixes, four still get no answer: they name an `analyzer` for a keyword's whole words, which is refused by name.
+**Test.** The requests to `starred` in `typing.txt`. Of 4,000 generated prefixes, four were still refused, for [wrong-810](wrong-810.md).
 
 **Cost.** None measured.

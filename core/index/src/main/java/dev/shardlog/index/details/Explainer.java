@@ -73,7 +73,7 @@ final class Explainer implements Detail {
             case Boosting boosting -> List.of(boosting.positive());
             case FunctionScore functions -> List.of(functions.query());
             case Match match
-            when match.fields().size() == 1 -> {
+            when match.fields().size() == 1 && match.fields().getFirst().values() == null -> {
                 String path = match.fields().getFirst().path();
                 Fuzziness fuzziness = match.fuzziness();
                 yield Analyzers.words(match.analysis(), match.text(), Query.MAX_CLAUSES).stream()

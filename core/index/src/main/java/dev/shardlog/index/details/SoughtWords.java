@@ -25,6 +25,7 @@ import dev.shardlog.query.queries.ScoredTerm;
 import dev.shardlog.query.queries.SynonymTerms;
 import dev.shardlog.query.queries.TermPrefix;
 import dev.shardlog.query.queries.TermRange;
+import dev.shardlog.query.queries.WordValues;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -187,7 +188,14 @@ final class SoughtWords {
     }
 
     private void addWord(Match match, String text, @Nullable BoolPrefix unfinished) throws IOException {
-        if (unfinished != null) {
+        WordValues values = match.fields().stream()
+                .filter(each -> counts(each.path()))
+                .findFirst()
+                .orElseThrow()
+                .values();
+        if (values != null && (match.fields().size() == 1 || !field.anyField())) {
+            add(values.queryOf(text, unfinished != null));
+        } else if (unfinished != null) {
             add(unfinished.ending(text));
         } else if (match.fuzziness() != null) {
             addFuzzy(text, match.fuzziness());

@@ -1,10 +1,9 @@
 package dev.shardlog.index.queries;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.shardlog.index.analysis.WordGraph;
 import dev.shardlog.index.matching.BoolClause;
 import dev.shardlog.index.matching.Clause;
+import dev.shardlog.index.matching.ConstantClause;
 import dev.shardlog.index.matching.DisMaxClause;
 import dev.shardlog.index.matching.LuceneClause;
 import dev.shardlog.index.matching.TermClause;
@@ -13,6 +12,7 @@ import dev.shardlog.index.store.Analyzers;
 import dev.shardlog.query.queries.BoolPrefix;
 import dev.shardlog.query.queries.Match;
 import dev.shardlog.query.queries.MatchPhrase;
+import dev.shardlog.query.queries.WordValues;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -81,7 +81,7 @@ record GraphTranslator(Translator translator, boolean scored) {
                 List<String> words =
                         synonyms.getTerms().stream().map(Term::text).toList();
                 yield match.fields().size() == 1
-                        ? synonyms(match.fields().getFirst().path(), words)
+                        ? synonymsIn(match.fields().getFirst(), words)
                         : MatchTranslator.inAnyField(translator, match, words, scored);
             }
             case PhraseQuery phrase -> path(match, phrase, unfinished != null);
@@ -107,6 +107,9 @@ record GraphTranslator(Translator translator, boolean scored) {
         }
         List<Clause> any = new ArrayList<>();
         for (Match.Weighted field : match.fields()) {
+            if (field.values() != null) {
+                throw WordValues.noPhrase(field.path());
+            }
             any.add(translator.boosted(
                     field.boost(),
                     () -> unfinished
@@ -123,24 +126,57 @@ record GraphTranslator(Translator translator, boolean scored) {
         return any.size() == 1 ? any.getFirst() : new DisMaxClause(any, match.tieBreaker());
     }
 
-    /** They score as one word, which is as common as the commonest of them. */
-    Clause synonyms(String path, List<String> words) throws IOException {
-        SynonymQuery.Builder query = new SynonymQuery.Builder(translator.scoped(path));
+    private Clause synonymsIn(Match.Weighted field, List<String> words) throws IOException {
+        WordValues values = field.values();
+        if (values == null) {
+            return synonyms(field.path(), words);
+        }
+        return values.hasTerms() ? keywordSynonyms(termsOf(field.path(), words)) : Clause.NOTHING;
+    }
+
+    /** Lucene's query would miss the values that have changed. A keyword has a term at most once, so its score goes by how many it has. */
+    private Clause keywordSynonyms(List<Term> terms) throws IOException {
+        Similarity.SimScorer similarity =
+                scored ? translator.vocabulary().similarity(translator.boost(), List.of(commonest(terms))) : null;
+        if (similarity == null) {
+            return anyOf(terms);
+        }
+        List<Clause> each =
+                terms.stream().<Clause>map(term -> new TermClause(term, null)).toList();
+        List<Clause> byCount = new ArrayList<>();
+        for (int count = 1; count <= terms.size(); count++) {
+            translator.budget().borrow((long) BYTES_PER_TERM * terms.size());
+            byCount.add(new ConstantClause(BoolClause.anyOf(each, count), similarity.score(count, 1)));
+        }
+        return new DisMaxClause(byCount, 0);
+    }
+
+    private List<Term> termsOf(String path, List<String> words) throws IOException {
         List<Term> terms = new ArrayList<>();
-        Term commonest = null;
         for (String word : words) {
-            Term term = translator.term(path, word, scored);
-            terms.add(term);
-            query.addTerm(term);
-            if (commonest == null
-                    || (scored
-                            && translator.vocabulary().frequency(term)
-                                    > translator.vocabulary().frequency(commonest))) {
+            terms.add(translator.term(path, word, scored));
+        }
+        return terms;
+    }
+
+    private Term commonest(List<Term> terms) throws IOException {
+        Term commonest = terms.getFirst();
+        for (Term term : terms) {
+            if (translator.vocabulary().frequency(term)
+                    > translator.vocabulary().frequency(commonest)) {
                 commonest = term;
             }
         }
+        return commonest;
+    }
+
+    /** They score as one word, which is as common as the commonest of them. */
+    Clause synonyms(String path, List<String> words) throws IOException {
+        SynonymQuery.Builder query = new SynonymQuery.Builder(translator.scoped(path));
+        List<Term> terms = termsOf(path, words);
+        terms.forEach(query::addTerm);
         return scored
-                ? run(query.build(), terms.size(), List.of(requireNonNull(commonest)), List.of(anyOf(terms)))
+                ? run(query.build(), terms.size(), List.of(commonest(terms)), List.of(anyOf(terms)))
                 : anyOf(terms);
     }
 

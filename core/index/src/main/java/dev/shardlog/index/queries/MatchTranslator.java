@@ -5,8 +5,11 @@ import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.DisMaxClause;
 import dev.shardlog.index.store.Analyzers;
 import dev.shardlog.query.queries.BoolPrefix;
+import dev.shardlog.query.queries.Boost;
 import dev.shardlog.query.queries.Match;
 import dev.shardlog.query.queries.Query;
+import dev.shardlog.query.queries.ScoredTerm;
+import dev.shardlog.query.queries.WordValues;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +75,10 @@ final class MatchTranslator {
     static Clause word(Translator translator, Match match, String word, @Nullable BoolPrefix unfinished, boolean scored)
             throws IOException {
         String path = match.fields().getFirst().path();
+        WordValues values = match.fields().getFirst().values();
+        if (values != null && match.fields().size() == 1) {
+            return translator.translate(values.queryOf(word, unfinished != null), scored);
+        }
         if (unfinished != null) {
             return translator.translate(
                     unfinished.ending(translator.term(path, word, false).text()), scored);
@@ -92,20 +99,40 @@ final class MatchTranslator {
                 : BoolClause.anyOf(clauses, match.minimum().of(clauses.size()));
     }
 
+    static Clause inAnyField(Translator translator, Match match, List<String> words, boolean scored)
+            throws IOException {
+        List<Clause> any = new ArrayList<>();
+        List<Term> terms = new ArrayList<>();
+        List<Float> boosts = new ArrayList<>();
+        for (Match.Weighted field : match.fields()) {
+            translator.within(field.boost());
+            WordValues values = field.values();
+            for (String word : words) {
+                Query query = values == null ? new ScoredTerm(field.path(), word) : values.queryOf(word, false);
+                if (query instanceof ScoredTerm(String path, String term)) {
+                    terms.add(translator.term(path, term, scored));
+                    boosts.add(field.boost());
+                } else {
+                    any.add(translator.translate(new Boost(query, field.boost()), scored));
+                }
+            }
+        }
+        if (!terms.isEmpty()) {
+            any.add(blended(translator, terms, boosts, match.tieBreaker(), scored));
+        }
+        return any.size() == 1 ? any.getFirst() : new DisMaxClause(any, match.tieBreaker());
+    }
+
     /**
      * A word counts as common in every field if it is common in one, or a brand's name would score highest in the
      * titles that mention it in passing. Each field where it is less frequent counts it as slightly commoner still.
      */
-    static Clause inAnyField(Translator translator, Match match, List<String> words, boolean scored)
+    private static Clause blended(
+            Translator translator, List<Term> terms, List<Float> boosts, float tieBreaker, boolean scored)
             throws IOException {
-        List<Term> terms = new ArrayList<>();
         NavigableSet<Long> frequencies = new TreeSet<>();
-        for (Match.Weighted field : match.fields()) {
-            translator.within(field.boost());
-            for (String word : words) {
-                terms.add(translator.term(field.path(), word, scored));
-                frequencies.add(scored ? translator.vocabulary().frequency(terms.getLast()) : 0);
-            }
+        for (Term term : terms) {
+            frequencies.add(scored ? translator.vocabulary().frequency(term) : 0);
         }
         // As in OpenSearch, it is no commoner than the sparsest field that has it has words.
         long most = Long.MAX_VALUE;
@@ -133,9 +160,8 @@ final class MatchTranslator {
                                                                     false)
                                                             .size()))
                     : 1;
-            any.add(translator.termClause(
-                    term, match.fields().get(i / words.size()).boost() * factor, scored));
+            any.add(translator.termClause(term, boosts.get(i) * factor, scored));
         }
-        return any.size() == 1 ? any.getFirst() : new DisMaxClause(any, match.tieBreaker());
+        return any.size() == 1 ? any.getFirst() : new DisMaxClause(any, tieBreaker);
     }
 }

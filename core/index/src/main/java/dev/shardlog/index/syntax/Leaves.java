@@ -25,7 +25,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -137,17 +136,17 @@ final class Leaves {
 
     /** A clause for each position, of which the last is a prefix. As in OpenSearch, the words of a synonym make no phrase. */
     private Query analysedPrefixIn(String path, Analysis analysis, String text) {
-        NavigableMap<Integer, List<String>> byPosition = new TreeMap<>();
-        syntax.wordsOf(analysis, text)
-                .forEach(word -> byPosition
-                        .computeIfAbsent(word.position(), first -> new ArrayList<>())
-                        .add(simple ? normalized(path, word.text()) : word.text()));
-        if (byPosition.isEmpty()) {
+        List<List<String>> positions = syntax.positions(analysis, text).stream()
+                .map(words -> words.stream()
+                        .map(word -> simple ? normalized(path, word) : word)
+                        .toList())
+                .toList();
+        if (positions.isEmpty()) {
             return WORDLESS;
         }
-        List<String> last = byPosition.sequencedValues().removeLast();
+        List<String> last = positions.getLast();
         List<Query> each = new ArrayList<>();
-        byPosition.values().forEach(words -> each.add(wholeIn(path, words)));
+        positions.subList(0, positions.size() - 1).forEach(words -> each.add(wholeIn(path, words)));
         if (last.size() > 1) {
             each.add(joined(
                     last.stream().map(word -> parser.ownPrefix(path, word)).toList(), false));

@@ -10,7 +10,10 @@ import dev.shardlog.query.queries.QueryParser;
 import dev.shardlog.query.queries.QueryString;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.lucene.queryparser.classic.QueryParserBase;
 import org.apache.lucene.util.IOSupplier;
 import tools.jackson.databind.JsonNode;
@@ -35,6 +38,16 @@ public final class StringSyntax implements QueryString.Syntax {
 
     List<Analyzers.Word> wordsOf(Analysis analysis, String text) {
         return analysing(text, () -> Analyzers.words(analysis, text, Query.MAX_CLAUSES + 1));
+    }
+
+    @Override
+    public List<List<String>> positions(Analysis analysis, String text) {
+        Map<Integer, List<String>> byPosition = new TreeMap<>();
+        wordsOf(analysis, text)
+                .forEach(word -> byPosition
+                        .computeIfAbsent(word.position(), first -> new ArrayList<>())
+                        .add(word.text()));
+        return List.copyOf(byPosition.values());
     }
 
     @Override

@@ -21,7 +21,10 @@ public record BoolPrefix(Match match, @Nullable Shingles shingles) implements Qu
 
     static Query on(FieldQueries fields, String path, MatchOptions options) {
         Field field = path.equals("_id") ? null : fields.leaf(path);
-        if (field != null && field.type() == FieldType.KEYWORD && options.analyzer() == null) {
+        if (field != null && options.cutsValuesOf(field)) {
+            return new BoolPrefix(Match.ofValues(fields, path, field, options, true), null);
+        }
+        if (field != null && field.type() == FieldType.KEYWORD) {
             return fields.prefix(path, options.text());
         }
         Query whole = Match.on(fields, path, options);

@@ -1,6 +1,7 @@
 package dev.shardlog.query.queries;
 
 import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,17 @@ public record Match(
         Query wordless,
         boolean spread)
         implements Query {
-    /** A text field, and how much a word counts there. */
-    public record Weighted(String path, float boost) {}
+    /**
+     * A field, and how much a word counts there.
+     *
+     * @param values null if it is text
+     */
+    public record Weighted(
+            String path, float boost, @Nullable WordValues values) {
+        public Weighted(String path, float boost) {
+            this(path, boost, null);
+        }
+    }
 
     static Query parse(FieldQueries fields, String path, JsonNode json) {
         MatchOptions.allow("match", json, MatchOptions.FOR_WORDS);
@@ -38,6 +48,12 @@ public record Match(
 
     static Query on(FieldQueries fields, String path, MatchOptions options) {
         return options.onField(fields, path, analysis -> of(List.of(new Weighted(path, 1)), 0, analysis, options));
+    }
+
+    /** @param typed whether the last word may be a prefix */
+    static Match ofValues(FieldQueries fields, String path, Field field, MatchOptions options, boolean typed) {
+        WordValues values = WordValues.of(fields, path, field, options, typed);
+        return of(List.of(new Weighted(path, 1, values)), 0, options.analysisOf(fields, field), options);
     }
 
     static Match of(List<Weighted> fields, float tieBreaker, Analysis analysis, MatchOptions options) {
@@ -49,7 +65,7 @@ public record Match(
                 options.all(),
                 options.minimum(),
                 options.fuzziness(),
-                options.synonymPhrases(),
+                options.synonymPhrases() && fields.stream().anyMatch(field -> field.values() == null),
                 options.wordless(),
                 false);
     }

@@ -8,6 +8,7 @@ import dev.shardlog.documents.values.Unsupported;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -86,23 +87,40 @@ record MatchOptions(
                                 : fields.mapping().analyses().named(analyzer));
     }
 
-    /** Only text is cut into words. Any other field is searched for the whole text. */
+    /** Whether the text is cut into words although the field is not text. */
+    boolean cutsValuesOf(Field field) {
+        return analyzer != null && field.type() != FieldType.TEXT;
+    }
+
+    /** By position. */
+    List<List<String>> wordsIn(FieldQueries fields, Field field) {
+        return fields.analysis().positions(analysisOf(fields, field), text);
+    }
+
+    /** Unless an analyser is named, a field that is not text is searched for the whole text. */
     Query onField(FieldQueries fields, String path, Function<Analysis, Query> onText) {
         Field field = path.equals("_id") ? null : fields.leaf(path);
         if (field != null && field.type() == FieldType.TEXT) {
             return onText.apply(analysisOf(fields, field));
         }
-
+        if (field != null && cutsValuesOf(field)) {
+            return Match.ofValues(fields, path, field, this, false);
+        }
         if (analyzer != null) {
             var _ = fields.mapping().analyses().named(analyzer);
         }
-        if (field != null && analyzer != null) {
-            throw Failure.invalid("[analyzer] is not supported on field [" + path + "], which is not text");
-        }
+        return valueIn(fields, path, text, () -> fields.textOf(path, "query", query));
+    }
+
+    /** @param exact the value as it is sought without fuzziness */
+    Query valueIn(FieldQueries fields, String path, String value, Supplier<String> exact) {
+        return ifItFits(
+                () -> fuzziness == null ? fields.equalTo(path, exact.get()) : fields.fuzzy(path, value, fuzziness));
+    }
+
+    Query ifItFits(Supplier<Query> made) {
         try {
-            return fuzziness == null
-                    ? fields.equalTo(path, fields.textOf(path, "query", query))
-                    : fields.fuzzy(path, text, fuzziness);
+            return made.get();
         } catch (Failure misfit) {
             if (lenient) {
                 return new MatchNone();

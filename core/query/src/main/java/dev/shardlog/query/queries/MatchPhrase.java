@@ -1,6 +1,7 @@
 package dev.shardlog.query.queries;
 
 import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Shingles;
 import dev.shardlog.runtime.WireName;
@@ -30,6 +31,15 @@ public record MatchPhrase(
     }
 
     static Query on(FieldQueries fields, String path, MatchOptions options) {
+        Field field = path.equals("_id") ? null : fields.leaf(path);
+        if (field != null
+                && options.cutsValuesOf(field)
+                && options.wordsIn(fields, field).size() > 1) {
+            if (!options.lenient()) {
+                throw WordValues.noPhrase(path);
+            }
+            return new MatchNone();
+        }
         Shingles shingles = fields.shinglesOf(path);
         return options.onField(
                 fields,

@@ -49,12 +49,17 @@ final class MultiMatchParser {
         Map<Blend, List<Match.Weighted>> blended = new LinkedHashMap<>();
         boosts(patterns).forEach((path, boost) -> {
             Field field = path.equals("_id") ? null : fields.leaf(path);
-            if (type == Type.CROSS_FIELDS && field != null && field.type() == FieldType.TEXT) {
+            if (type == Type.CROSS_FIELDS
+                    && field != null
+                    && (field.type() == FieldType.TEXT || match.cutsValuesOf(field))) {
                 String analyzer = requireNonNullElse(
                         match.analyzer(), fields.mapping().analyses().searchNameOf(field));
                 blended.computeIfAbsent(
                                 new Blend(analyzer, match.analysisOf(fields, field)), first -> new ArrayList<>())
-                        .add(new Match.Weighted(path, boost));
+                        .add(new Match.Weighted(
+                                path,
+                                boost,
+                                match.cutsValuesOf(field) ? WordValues.of(fields, path, field, match, false) : null));
             } else {
                 Query one = switch (type) {
                     case PHRASE -> MatchPhrase.on(fields, path, match);

@@ -3,6 +3,7 @@ package dev.shardlog.query.queries;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,12 @@ final class QueryAnalysis {
         }
         leaveToIndexers();
         return Analysis.STANDARD;
+    }
+
+    /** The words of a text, by position. There are none until an indexer parses again. */
+    List<List<String>> positions(Analysis analysis, String text) {
+        leaveToIndexers();
+        return syntax == null ? List.of() : syntax.positions(analysis, text);
     }
 
     String normalize(Field field, String text) {

@@ -49,6 +49,9 @@ public record QueryString() implements Query {
 
         /** The term that a normaliser makes of a text. */
         String normalize(Analysis normalizer, String text);
+
+        /** The words of a text, by position, without its gaps. */
+        List<List<String>> positions(Analysis analysis, String text);
     }
 
     /** Checks all that can be without the syntax. */
