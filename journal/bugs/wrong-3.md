@@ -18,4 +18,4 @@ gateway, brought back a deleted index.
 
 **Cost.** One flag in the conditions of new deletes. Records that were logged before replay as they did. A get at a gateway that has missed a deletion now needs the metadata.
 
-**Left.** A gateway that still has not heard answers such a delete with 404 `not_found`, and not 404 `index_not_found_exception`. As the manual says, a delete with an idempotency key, or in an `_append`, creates its index.
+**Left.** A gateway that still has not heard answers such a delete with 404 `not_found`, and not 404 `index_not_found_exception` ([wrong-872](wrong-872.md)). As the manual says, a delete with an idempotency key, or in an `_append`, creates its index.

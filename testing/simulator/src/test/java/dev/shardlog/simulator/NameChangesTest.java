@@ -18,6 +18,7 @@ import dev.shardlog.protocol.HoldNames;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.ReleaseNames;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -461,6 +462,21 @@ class NameChangesTest {
         world.runFor(Duration.ofSeconds(2));
 
         assertThat(world.await(send(GATEWAY, "GET /blue")).status()).isEqualTo(404);
+    }
+
+    @Test
+    @KnownBug(id = "wrong-872", failsWith = "what is missing")
+    void aDeleteAtAGatewayThatMissedTheIndexsDeletionSaysThatTheIndexIsGone() {
+        world.runFor(MOMENT);
+        Wires.Rule deaf = holdMetadataFrom("indexer-1");
+        assertThat(world.await(send(GATEWAY, "DELETE /blue")).status()).isEqualTo(200);
+        Http.Answer answer = world.await(send("indexer-1", "DELETE /blue/_doc/1"));
+        deaf.lift();
+
+        assertThat(answer.status()).isEqualTo(404);
+        assertThat(answer.json().at("/error/type").asString(""))
+                .as("what is missing")
+                .isEqualTo("index_not_found_exception");
     }
 
     /** Release 0.2.0 logged the same claim for a request through an alias as for one to its index. */
