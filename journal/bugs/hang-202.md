@@ -1,6 +1,6 @@
 # hang-202: resends multiplied an overload
 
-**Fixed** in 0.6.0, as far as the resends and small writes go. **Found by** a model, on real processes. In three runs of `storefront-half.json` the worst shard's p99 across its switch was 31, 71 and 44 s, where `2984f420` had 20, 18 and 5.7 s.
+**Fixed** in 0.6.0, as far as the resends and small writes go. [The refused searches](#what-stays-open) are **open.** **Found by** a model, on real processes. In three runs of `storefront-half.json` the worst shard's p99 across its switch was 31, 71 and 44 s, where `2984f420` had 20, 18 and 5.7 s.
 
 | Cause | Fix |
 |---|---|
@@ -59,4 +59,39 @@ The shared room and the turns for a writer's memory have no test of their own.
 | The same on the way back | 10.3, 10.8 | 4.7, 10.9, 9.8 |
 | Failed queries, % | 1.6, 1.8 | **5.6, 5.9, 7.4** |
 
-So the storm has ended, but the first switch's waits and the failed queries are still worse than they were. Neither has been traced.
+So the storm has ended, but the first switch's waits and the failed queries are still worse than they were.
+
+## What stays open
+
+A model traced the failed queries on a small copy of the scenario: 24 shards, one writer, two indexers, 8,500 writes and 400 queries a second for 50 s. It ran on three cores of an overloaded machine, in a build that printed why each query failed. **The trace was not repeated on 32 cores.**
+
+In two runs, four fifths of the failures were searches refused because "the indexers have no time". The rest were reads that the gateway refused for its own loop.
+
+1. Pacing follows the faster of two copies, and gives feeds all of its speed. So the other cannot make up a lag while the overload lasts, and past 3 s it takes no searches.
+2. The faster copy then has both loads, its queue stands, and gateways refuse. So it was in 529 of 568 samples of a gateway that saw an overload.
+3. A token whose queue stands gets half of the ordinary workers at most ([hang-661](hang-661.md)), which can keep it standing. In the simulated tier, with background workers at a third of the speed, 23% of a load that had been served in full was still refused 10 to 15 s after a slow spell of 2 s.
+
+| Tried, and not kept | Failed queries, % | Feeds' p99, s |
+|---|---|---|
+| No change | 2.3, 9.8 | 16, 17 |
+| A window of 1.5 s of indexing | 12.1 | 20 |
+| The windows of `2984f420`, 0.1 s and 1 s | 11.7 | 32 |
+| Pacing by the slower copy, with 1.5 s of indexing | 14.7 | 34 |
+| An overloaded token keeps the ordinary workers | 7.5, 11.6 | 23, 29 |
+
+Each figure is one run, and the noise would hide a modest gain. The last two rows also have a price: one slow copy would slow every feed, and writes would no longer go before a flood of searches.
+Sending searches to the lagging copy was not tried, since its answers can be minutes old.
+
+**Tests,** both expected to fail:
+
+| Test | It passes if |
+|---|---|
+| `FeedPacingTest.bothOfTwoEqualCopiesTakeSearchesAgainWhileAFloodIsPaced` | Pacing follows the slower copy |
+| `SearchTrafficTest.aLoadThatFullCoresHaveServedIsServedAgainAfterASlowSpell` | A starved token may use every ordinary worker |
+
+**Not explained:** why `2984f420` did better, since it too paced by the faster copy and lowered an overloaded token's priority. No test shows the feeds' longer waits either. These changes since then are suspects from reading, and none was timed alone:
+
+- `89de050a` gives each of the scenario's indexers 6 ordinary search workers, where it had 16. That acts only above 8 cores, so no small run sees it.
+- Since `4ecfcb9f` the Java client has a budget for repeating refused reads. It used to try three nodes for each.
+- Since `76682c3c` an overloaded gateway refuses after 20 ms of a turn, not 50.
+- Replicas [analyse each document twice](../counting-analysis.md), so they may fall behind, and pace the feeds, before the first switch.

@@ -56,6 +56,10 @@ final class SearchTier {
     final Map<String, Double> slowness = new HashMap<>();
     final List<Result> results = new ArrayList<>();
     ClusterState state;
+
+    /** How many times as long a worker of low priority takes, as on full cores. */
+    int backgroundSlowness = 1;
+
     int unfinished;
     long messages;
     long messagesAcrossZones;
@@ -147,22 +151,28 @@ final class SearchTier {
         results.add(new Result(token, sentNs, (world.nowNs() - sentNs) / 1e6, refusal));
     }
 
-    private void serve(SimNode node) {
-        indexers.put(node.name(), node);
-        // A task returns the time that it is to take.
-        Worker worker = new Worker() {
+    /** A task returns the time that it is to take. */
+    private Worker worker(SimNode node, boolean background) {
+        return new Worker() {
             @Override
             public <T> CompletableFuture<T> run(Callable<T> task) {
                 CompletableFuture<T> result = new CompletableFuture<>();
                 Worker.perform(node, task, result);
-                return result.thenCompose(time -> node.sleep((Duration) time).thenApply(woken -> time));
+                return result.thenCompose(
+                        time -> node.sleep(((Duration) time).multipliedBy(background ? backgroundSlowness : 1))
+                                .thenApply(woken -> time));
             }
         };
+    }
+
+    private void serve(SimNode node) {
+        indexers.put(node.name(), node);
         Loop loop = (Loop) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Loop.class},
-                (proxy, method, arguments) ->
-                        method.getReturnType() == Worker.class ? worker : method.invoke(node, arguments));
+                (proxy, method, arguments) -> method.getReturnType() == Worker.class
+                        ? worker(node, method.getName().equals("backgroundWorker"))
+                        : method.invoke(node, arguments));
         SearchWorkers workers = newWorkers.apply(loop, 2);
         node.network().serve(IndexerMessages.SearchPartitions.class, search -> {
             String token = search.asker().token();

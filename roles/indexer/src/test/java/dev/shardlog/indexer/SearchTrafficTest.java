@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.indexer.SearchTier.Result;
 import dev.shardlog.indexer.search.SearchWorkers;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.List;
@@ -103,6 +104,23 @@ class SearchTrafficTest {
         SearchTier cold = afterASlowFirstSecond(seed, slowness);
         // A search needs a request and an answer for each of four partitions.
         assertThat(cold.messages / (8.0 * cold.results.size())).isLessThan(1.7);
+    }
+
+    @Test
+    @KnownBug(id = "hang-202", failsWith = "searches refused long after")
+    void aLoadThatFullCoresHaveServedIsServedAgainAfterASlowSpell() {
+        tier.backgroundSlowness = 3;
+        tier.offer(SHOP, 0.65 * CAPACITY_PER_S, Duration.ofSeconds(25));
+        tier.world.runFor(Duration.ofSeconds(8));
+        assertThat(tier.results).isNotEmpty().allMatch(result -> result.refusal() == null);
+
+        tier.indexers.keySet().forEach(name -> tier.slowness.put(name, 2.0));
+        tier.world.after(Duration.ofSeconds(2), tier.slowness::clear);
+        finish(17);
+
+        assertThat(tier.millis(during(SHOP, 20, 25).and(result -> result.refusal() != null)).length)
+                .as("searches refused long after the spell")
+                .isZero();
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,6 +144,20 @@ class FeedPacingTest {
             scene.world.runUntil(Duration.ofSeconds(10), "the bulk is logged", answer::isDone);
             assertThat(answer).isCompletedWithValueMatching(Http.Answer::isOk);
         }
+    }
+
+    /** A copy that is not ready leaves all searches to the other, which on full cores has no time for them. */
+    @Test
+    @KnownBug(id = "hang-202", failsWith = "both copies take searches")
+    void bothOfTwoEqualCopiesTakeSearchesAgainWhileAFloodIsPaced() {
+        paceOneFeed();
+        scene.runMillis(120_000);
+
+        assertThat(figure("paced_shards")).isEqualTo(2);
+        assertThat(scene.cluster.names(Role.INDEXER))
+                .anyMatch(indexer -> scene.cluster.condition(indexer).ready())
+                .as("both copies take searches")
+                .allMatch(indexer -> scene.cluster.condition(indexer).ready());
     }
 
     private void paceOneFeed() {
