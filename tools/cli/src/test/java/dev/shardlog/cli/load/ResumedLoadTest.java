@@ -4,21 +4,27 @@ import static dev.shardlog.client.api.HttpApi.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.cluster.ProducerName;
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -197,6 +203,34 @@ class ResumedLoadTest {
                             Loader.Listener.NONE))
                     .hasMessageContaining("deleted or replaced");
             isAbsent.run();
+        });
+    }
+
+    @Test
+    @KnownBug(id = "wrong-854", failsWith = "the successor's mapping")
+    void aLoadGivesItsIndexsSuccessorNoFields() throws Exception {
+        onCluster(client -> {
+            HttpApi api = client.http();
+            await(api.call("PUT", "/shop", ""));
+            // They are first read between the check of the name and their declaration.
+            Map<String, Field> fields = new AbstractMap<>() {
+                private boolean isReplaced;
+
+                @Override
+                public Set<Entry<String, Field>> entrySet() {
+                    if (!isReplaced) {
+                        isReplaced = true;
+                        await(api.call("DELETE", "/shop", ""));
+                        await(api.call("PUT", "/shop", ""));
+                    }
+                    return Set.of(Map.entry("colour", Field.of(FieldType.KEYWORD)));
+                }
+            };
+            var _ = catchThrowable(() -> new IndexMapping(api, "shop", Loader.PATIENCE).declare(fields));
+
+            assertThat(await(api.call("GET", "/shop/_mapping", "")).toString())
+                    .as("the successor's mapping")
+                    .doesNotContain("colour");
         });
     }
 
