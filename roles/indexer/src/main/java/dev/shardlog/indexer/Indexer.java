@@ -187,7 +187,7 @@ public final class Indexer {
                 AskProgress.class,
                 asked -> CompletableFuture.completedFuture(hosted.progress(warm ? asked.shards() : List.of())));
         served.serve(AskApplied.class, asked -> CompletableFuture.completedFuture(hosted.applied(asked.shard())));
-        network.serve(CommitReplicas.class, asked -> hosted.commit());
+        served.serve(CommitReplicas.class, asked -> hosted.commit());
         // An outcome may rest on a field that the asking gateway has not heard of yet.
         ArchiveWaits archive = new ArchiveWaits(loop, metadata);
         served.serve(
@@ -225,12 +225,12 @@ public final class Indexer {
                 RejectionMessages.ListFrom.class,
                 list -> hosted.ofShard(list.shard()).replica().rejections().list(list));
         Exports exports = new Exports(around);
-        network.serve(
+        served.serve(
                 ExportMessages.Open.class,
                 open -> exports.open(
                         open, hosted.byId(open.target().partition()).replica()));
-        network.serve(ExportMessages.Read.class, exports::read);
-        network.serve(
+        served.serve(ExportMessages.Read.class, exports::read);
+        served.serve(
                 ChangeMessages.Read.class,
                 read -> read.replay()
                         ? pastChanges.read(read)
@@ -238,7 +238,7 @@ public final class Indexer {
         loop.every(TICK, this::tick);
         new RetiredSnapshots(around).start();
         bases.start();
-        network.serve(ReplayMessages.Read.class, replays::read);
+        served.serve(ReplayMessages.Read.class, replays::read);
     }
 
     /** For the rest of its process to share. Any thread may call. */

@@ -3,17 +3,20 @@ package dev.shardlog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
+import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
 
 @Tag("slow")
 class CutLinkTest {
@@ -84,6 +87,59 @@ class CutLinkTest {
         scene.runMillis(3000);
 
         assertThat(answers).as("a search goes round the link").anyMatch(Http.Answer::isOk);
+    }
+
+    @Test
+    void exportsChangesAndJobsGoRoundALinkToo() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 1, 1, 2, 3, 1, 1, Duration.ofHours(1)), SimCluster.BROKERS);
+        Http http = new Http(scene.cluster, "shop");
+        http.await("PUT /_log/settings", "{\"changes\":\"true\"}");
+        http.await("PUT /v1", "{\"aliases\":{\"shop\":{}}}");
+        http.await("PUT /v2", "");
+        http.await("PUT /shop/_doc/0?refresh=true", "{}");
+        NetworkPartition.of(List.of("writer-1"), List.of("indexer-1"), true).impose(scene.cluster);
+
+        askFirstWriter(scene, http, "POST /shop/_export", "");
+        assertThat(askFirstWriter(scene, http, "GET /_log/shards/0/changes?from=0", "")
+                        .path("changes"))
+                .hasSize(1);
+        askFirstWriter(scene, http, "PUT /_log/jobs/v2", "{\"reindex\":\"shop\"}");
+        scene.runMillis(20_000);
+
+        assertThat(http.await("GET /_log/jobs", "").at("/jobs/0/state").asString())
+                .isEqualTo("done");
+        assertThat(http.await("GET /shop/_doc/0", "").path("_index").asString()).isEqualTo("v2");
+    }
+
+    @Test
+    void aDetourEndsUnderLightUse() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 1, 1, 2, 3, 1, 1, Duration.ofHours(1)), SimCluster.BROKERS);
+        Http http = new Http(scene.cluster, "shop");
+        http.await("PUT /shop/_doc/0", "{}");
+        Runnable mend = NetworkPartition.of(List.of("writer-1"), List.of("indexer-1"), true)
+                .impose(scene.cluster);
+        askFirstWriter(scene, http, "GET /shop/_doc/0", "");
+        mend.run();
+
+        AtomicBoolean direct = new AtomicBoolean();
+        scene.world.wires().drop(message -> {
+            direct.compareAndSet(false, message.request() instanceof IndexerMessages.GetDocument);
+            return false;
+        });
+        for (int get = 0; get < 15; get++) {
+            askFirstWriter(scene, http, "GET /shop/_doc/0", "");
+            scene.runMillis(1000);
+        }
+
+        assertThat(direct).as("whether a get has used the link").isTrue();
+    }
+
+    private static JsonNode askFirstWriter(Scene scene, Http http, String route, String body) {
+        CompletableFuture<Http.Answer> sent = new CompletableFuture<>();
+        http.sendTo("writer-1", route, body, null, sent::complete);
+        Http.Answer answer = scene.world.await(sent);
+        assertThat(answer.isOk()).as("%s", answer).isTrue();
+        return answer.json();
     }
 
     /** A failed link delivers what it holds once it works again. Only the copies that went round it have been turned away. */

@@ -44,6 +44,21 @@ class EarlierWritesTest {
     }
 
     @Test
+    void itWaitsForAnObjectThatADottedNullMakes() {
+        assertWaitsFor(
+                Write.set("shop", "1", "{\"x.y\":null,\"level\":2}"), "\"x\":{\"type\":\"long\"}", "/level", "2");
+    }
+
+    @Test
+    void itWaitsForOneInANestedObject() {
+        assertWaitsFor(
+                Write.setNested("shop", "1", "v", KEY, "{\"x.y\":[],\"sku\":\"b\"}"),
+                inVariant("long"),
+                "/v/0/sku",
+                "b");
+    }
+
+    @Test
     void itLeavesRoomForAnotherField() {
         String rest = IntStream.range(FIRST_FIELDS, Mapping.MAX_FIELDS)
                 .mapToObj(n -> "\"f" + n + "\":{\"type\":\"long\"}")

@@ -134,14 +134,15 @@ public final class NodeDetours implements Network {
         }
 
         private void tick() {
+            // Under light use, a call has ended by the tick that it began.
+            if (!way.equals(peer)) {
+                tryDirectLink();
+            }
             ticking = !open.isEmpty() || hasLostCall;
             if (!ticking) {
                 return;
             }
             loop.schedule(tick, this::tick);
-            if (!way.equals(peer)) {
-                tryDirectLink();
-            }
             if (loop.hasBeenAwake(sinceNs, tick.multipliedBy(stage == Stage.PINGING ? 1 : 2))) {
                 sinceNs = loop.awakeNs();
                 hasLostCall &= stage == Stage.SOUND;

@@ -20,7 +20,7 @@ import tools.jackson.databind.node.StringNode;
  *
  * <pre>{"path": "variants", "key": {"sku": "A-1"}, "values": {"price": 24.5}}</pre>
  */
-public final class NestedPatch implements JsonSpans.ObjectTest {
+final class NestedPatch implements JsonSpans.ObjectTest {
     private final String path;
     private final Members key;
     private final String[] keyTexts;
@@ -115,7 +115,7 @@ public final class NestedPatch implements JsonSpans.ObjectTest {
     }
 
     /** A document with nothing but the values of a patch. */
-    public static byte[] asDocument(Write write) {
+    static byte[] asDocument(Write write) {
         NestedPatch patch = checked(write);
         if (patch.path.length() > Mapping.MAX_PATH_CHARS) {
             throw Failure.invalid("no nested object has so long a path");

@@ -5,12 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.documents.mapping.Mapping;
-import dev.shardlog.documents.writes.Conditions;
-import dev.shardlog.documents.writes.DocumentWalker;
-import dev.shardlog.documents.writes.NestedPatch;
+import dev.shardlog.documents.writes.PossibleFields;
 import dev.shardlog.protocol.LogRecord;
-import dev.shardlog.protocol.Op;
-import dev.shardlog.protocol.Write;
 import dev.shardlog.query.reads.DocumentClient;
 import dev.shardlog.query.routing.Access;
 import dev.shardlog.runtime.Done;
@@ -25,8 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -67,9 +61,9 @@ final class EarlierWrites {
         return await(mapping.name(), record -> {
             Set<String> made;
             try {
-                made = fieldsMadeBy(mapping, record);
+                made = PossibleFields.of(mapping, record);
             } catch (Failure | JacksonException misfit) {
-                // Only a replica can tell, since an add is judged by its sums.
+                // Only a replica can tell.
                 return true;
             }
             all.addAll(made);
@@ -77,19 +71,6 @@ final class EarlierWrites {
                     ? !made.isEmpty()
                     : !Collections.disjoint(paths, made);
         });
-    }
-
-    private static Set<String> fieldsMadeBy(Mapping mapping, LogRecord record) {
-        Write write = record.write();
-        if (!write.op().isForDocument() || write.op() == Op.DELETE) {
-            return Set.of();
-        }
-        Stream<byte[]> documents = write.op().isNested()
-                ? Stream.<byte[]>of(NestedPatch.asDocument(write))
-                : Stream.of(write.doc(), Conditions.wholeDocument(write, Conditions.of(write)));
-        return documents
-                .flatMap(doc -> DocumentWalker.check(mapping, doc, record.rules()).keySet().stream())
-                .collect(Collectors.toSet());
     }
 
     private CompletableFuture<Done> await(String index, Predicate<LogRecord> matters) {
