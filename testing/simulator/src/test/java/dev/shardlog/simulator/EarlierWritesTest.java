@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A declaration comes while the indexers have yet to apply an acknowledged write that it would make them reject. */
+/** A declaration comes while the indexers have yet to apply an acknowledged write that it would affect. */
 @Tag("slow")
 class EarlierWritesTest {
     private static final String KEY = "{\"sku\":\"a\"}";
@@ -66,15 +66,27 @@ class EarlierWritesTest {
         assertWaitsFor(Write.upsert("shop", "1", "{\"x\":5}"), rest, "/x", "5");
     }
 
+    @Test
+    void aChangeOfTheDefaultAnalyserWaitsForTheFirstText() {
+        assertWaitsFor(
+                Write.upsert("shop", "1", "{\"x\":\"Red Shoes\"}"), "PUT /shop/_settings", """
+                {"analysis":{"analyzer":{"default":null}}}""", "/x", "Red Shoes");
+    }
+
     private static String inVariant(String type) {
         return "\"v\":{\"type\":\"nested\",\"properties\":{\"x\":{\"type\":\"" + type + "\"}}}";
     }
 
     private void assertWaitsFor(Write write, String properties, String pointer, String value) {
+        assertWaitsFor(write, "PUT /shop/_mapping", "{\"properties\":{" + properties + "}}", pointer, value);
+    }
+
+    private void assertWaitsFor(Write write, String route, String body, String pointer, String value) {
         cluster.awaitGreen();
         Http http = new Http(cluster, "admin");
         http.await("PUT /shop", """
-                {"mappings":{"properties":{"level":{"type":"byte"},"v":{"type":"nested","properties":{"sku":{"type":"keyword"}}}}}}""");
+                {"settings":{"analysis":{"analyzer":{"default":{"type":"keyword"}}}},
+                 "mappings":{"properties":{"level":{"type":"byte"},"v":{"type":"nested","properties":{"sku":{"type":"keyword"}}}}}}""");
         http.await("PUT /shop/_doc/1", "{\"level\":100,\"v\":[" + KEY + "]}");
         SimNode app = world.start("app");
         Producer producer = new Producer(app, new Clients(cluster).router(app), ProducerOptions.DEFAULT);
@@ -82,8 +94,7 @@ class EarlierWritesTest {
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
         world.await(producer.append(List.of(write)));
         CompletableFuture<Http.Answer> declared = new CompletableFuture<>();
-        http.sendTo(
-                "writer-1", "PUT /shop/_mapping", "{\"properties\":{" + properties + "}}", null, declared::complete);
+        http.sendTo("writer-1", route, body, null, declared::complete);
         world.runFor(Duration.ofSeconds(2));
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).resume());
 

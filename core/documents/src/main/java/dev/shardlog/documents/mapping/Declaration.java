@@ -303,6 +303,13 @@ public record Declaration(IndexDefinition definition, Map<String, Field> fields)
         return all;
     }
 
+    /** Whether a field that a write makes would get other terms than it does now. */
+    public boolean indexesNewFieldsUnlike(Mapping known) {
+        Mapping changed = new Mapping(known.index(), known.version(), known.fields(), definition);
+        return Stream.concat(Stream.of(Field.DYNAMIC_TEXT), definition.templateFields())
+                .anyMatch(field -> !indexingOf(known, field).equals(indexingOf(changed, field)));
+    }
+
     /** Those that an indexer has yet to try. */
     public List<Analysis> analysesBeyond(IndexDefinition before) {
         return definition.analyses().defined().stream()

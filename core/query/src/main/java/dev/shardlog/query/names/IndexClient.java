@@ -254,11 +254,24 @@ public final class IndexClient {
 
     /** {@code PUT /INDEX/_settings}. It changes all the indexes or none. */
     public CompletableFuture<JsonReply> configure(String expression, byte[] request) {
+        Function<ClusterState, List<Mapping>> indexes =
+                state -> access.mappings.requireAll(state, Names.indexes(state, expression));
         return find(expression)
                 .thenApply(found -> Json.read(request))
-                .thenCompose(json -> declare(
-                        state -> access.mappings.requireAll(state, Names.indexes(state, expression)),
-                        mapping -> Declaration.ofSettings(mapping, json)));
+                .thenCompose(json -> access.read(indexes)
+                        .thenCompose(known -> awaitAnalysedFields(known, json))
+                        .thenCompose(applied -> declare(indexes, mapping -> Declaration.ofSettings(mapping, json))));
+    }
+
+    /** An acknowledged write may be about to make a field that these settings would index in another way. */
+    private CompletableFuture<Done> awaitAnalysedFields(List<Mapping> indexes, JsonNode settings) {
+        CompletableFuture<Done> applied = Done.now();
+        for (Mapping mapping : indexes) {
+            if (Declaration.ofSettings(mapping, settings).indexesNewFieldsUnlike(mapping)) {
+                applied = applied.thenCompose(done -> earlier.awaitFields(mapping, Set.of(EarlierWrites.ANY_FIELD)));
+            }
+        }
+        return applied;
     }
 
     private <T> CompletableFuture<T> read(String expression, BiFunction<ClusterState, List<Mapping>, T> answer) {
