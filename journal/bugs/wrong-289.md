@@ -11,4 +11,4 @@ Health names a consumer whose owner is limited or lacks `read`, which also cover
 
 **Cost.** The list counts against the memory for scrolls.
 
-**Left.** The narrower token can still close such a scroll, or keep it alive.
+**By design.** The narrower token can still close such a scroll, or keep it alive. Its name owns the scroll, and neither shows it a document.
