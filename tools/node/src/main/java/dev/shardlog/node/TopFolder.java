@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,8 @@ import org.slf4j.LoggerFactory;
 final class TopFolder implements Disk {
     private static final Logger LOG = LoggerFactory.getLogger(TopFolder.class);
     private static final String ASIDE = "misplaced-";
+    private static final Pattern OWN_NAME = Pattern.compile(ASIDE + "[0-9a-f]{1,16}|lock"
+            + "|(owner|owner[.]copy|seen-version|seen-ends|witnessed-[12]|probe)([.]draft)?");
 
     private final Path folder;
     private final Disk disk;
@@ -86,9 +89,10 @@ final class TopFolder implements Disk {
         return name;
     }
 
+    /** Leaves out an operator's files, which may look like the role's and must not be opened. */
     @Override
     public List<String> list() throws IOException {
-        return disk.list();
+        return disk.list().stream().filter(OWN_NAME.asMatchPredicate()).toList();
     }
 
     @Override

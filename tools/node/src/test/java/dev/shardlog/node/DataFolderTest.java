@@ -96,6 +96,25 @@ class DataFolderTest {
         assertAStartFinds(Role.METADATA, "metadata.log", "SLMD new".getBytes(UTF_8));
     }
 
+    @ParameterizedTest
+    @CsvSource({"BROKER, none", "METADATA, SLMD", "OBJECT_STORE, SLOB"})
+    void aStartLeavesAnOperatorsFilesAndLinks(Role role, String magic) throws IOException {
+        claim(role).close();
+        byte[] contents = Arrays.copyOf(magic.getBytes(UTF_8), PAGES.length);
+        Path file = Files.write(dir.resolve("ballast.bin"), contents);
+        Path similar = Files.write(dir.resolve("misplaced-1.bak"), contents);
+        Path nested = Files.write(Files.createDirectory(dir.resolve("backup")).resolve("owner"), contents);
+        Path link = Files.createSymbolicLink(dir.resolve("link"), nested);
+        // With no sound label, the start also searches for one.
+        misplace(new byte[36], BLOCKS, "owner");
+        Files.delete(dir.resolve("owner.copy"));
+
+        claim(role).close();
+
+        assertThat(new Path[] {file, similar, nested, link})
+                .allSatisfy(path -> assertThat(path).hasBinaryContent(contents));
+    }
+
     @Test
     void anEmptiedFolderStaysEmpty() throws IOException {
         claim(Role.BROKER).close();
