@@ -31,14 +31,20 @@ final class DiskReturn {
     }
 
     private boolean isUntold() {
-        return registry.lostRuns(name).stream().anyMatch(run -> !Evidence.isEmptiedSince(run, runsSinceEmpty.get()));
+        return !stillLost().equals(registry.lostRuns(name));
+    }
+
+    private List<Long> stillLost() {
+        return registry.lostRuns(name).stream()
+                .filter(run -> Evidence.isEmptiedSince(run, runsSinceEmpty.get()))
+                .toList();
     }
 
     private void tell() {
         if (!committing && isUntold()) {
             committing = true;
             loop.after(
-                    registry.withdrawLoss(name),
+                    registry.withdrawLoss(name, stillLost()),
                     () -> loop.schedule(loop.timings().heartbeat(), () -> {
                         committing = false;
                         tell();

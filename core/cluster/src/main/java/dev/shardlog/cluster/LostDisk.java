@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * An operator's word that a broker's disk is lost, which outlasts the broker's next join. The broker withdraws it if it has that
- * disk after all, or once those runs hold no open segment.
+ * An operator's word that a broker's disk is lost, which outlasts the broker's next join. The broker withdraws the runs whose
+ * disk it has after all, and all once they hold no open segment.
  *
  * @param runs those of the broker to which segments were written that had not ended by that join
  */
@@ -41,8 +41,11 @@ public record LostDisk(List<Long> runs) {
                 : Optional.of(Command.Put.replacing(state, PREFIX + known.name(), Wire.encode(new LostDisk(runs))));
     }
 
-    public static Command withdrawal(ClusterState state, String broker) {
+    public static Command withdrawal(ClusterState state, String broker, List<Long> stillLost) {
         String key = PREFIX + broker;
+        if (!stillLost.isEmpty()) {
+            return Command.Put.replacing(state, key, Wire.encode(new LostDisk(stillLost)));
+        }
         return new Command.Put(Map.of(key, state.versionOf(key)), Map.of(), List.of(key));
     }
 }

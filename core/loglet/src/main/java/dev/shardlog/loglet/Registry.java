@@ -83,8 +83,8 @@ public interface Registry {
         return List.of();
     }
 
-    /** Records that a server has no {@link #lostRuns}. */
-    default CompletableFuture<Done> withdrawLoss(String server) {
+    /** Records that a server has no {@link #lostRuns} but these. */
+    default CompletableFuture<Done> withdrawLoss(String server, List<Long> stillLost) {
         return Done.now();
     }
 

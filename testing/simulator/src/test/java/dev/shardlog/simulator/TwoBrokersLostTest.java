@@ -303,6 +303,37 @@ class TwoBrokersLostTest {
         assertGoesOnAfterAGapFrom(scene, 1);
     }
 
+    private void declareLostAfterARunOnEmptyDisks() {
+        List<String> lost = List.of("broker-1", "broker-2");
+        scene.cluster.node(first).kill();
+        lost.forEach(name -> scene.cluster.node(name).kill());
+        lost.forEach(name -> scene.cluster.start(name, new SimDisk(scene.world.random())));
+        scene.runMillis(10_000);
+        assertThat(scene.shard(0).isOpen()).isFalse();
+        declareTwoBrokersLost().forEach(scene.cluster::reboot);
+    }
+
+    @Test
+    void aShardGoesOnIfItsBrokersAreDeclaredLostAfterARunOnEmptyDisks() {
+        scene.call(0).await();
+        scene.runMillis(100);
+        declareLostAfterARunOnEmptyDisks();
+
+        assertGoesOnAfterAGapFrom(scene, 1);
+    }
+
+    @Test
+    void aLateDeclarationDoesNotFreeAShardWhoseReaderHasSeenMore() {
+        SimConsumer reader = scene.clients.consumer("reader", false).follow();
+        missTheLastWrite().lift();
+        scene.until("it is read", () -> reader.hasReached(Map.of(0, 4L)));
+        declareLostAfterARunOnEmptyDisks();
+
+        scene.runMillis(20_000);
+        assertThat(scene.shard(0).isOpen()).isFalse();
+        assertThat(scene.cluster.condition(scene.owner(0)).waitingFor()).contains("positions 3-3 are gone");
+    }
+
     @Test
     void emptyDisksDoNotFreeAShardWhoseReaderHasSeenMore() {
         SimConsumer reader = scene.clients.consumer("reader", false).follow();

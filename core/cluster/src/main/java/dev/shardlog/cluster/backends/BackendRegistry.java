@@ -150,8 +150,9 @@ public final class BackendRegistry implements Registry {
     }
 
     @Override
-    public CompletableFuture<Done> withdrawLoss(String server) {
-        return metadata.commit(LostDisk.withdrawal(metadata.state(), server)).thenApply(state -> Done.DONE);
+    public CompletableFuture<Done> withdrawLoss(String server, List<Long> stillLost) {
+        return metadata.commit(LostDisk.withdrawal(metadata.state(), server, stillLost))
+                .thenApply(state -> Done.DONE);
     }
 
     @Override
