@@ -12,7 +12,7 @@ A paused writer has no ticks. Batches already record what is skipped, so no form
 **Keys** were never forgotten early, since their 5 minutes are promised by the clock, outages included. They age by the same running time, so they now last longer too.
 
 **Cost.** The first 3 s of an outage still count: until then it cannot be told from a slow write. Keys and producers keep their memory through an outage.
-An idle shard whose backends answer knocks, but could store nothing, still ages until a write to it has waited.
+An idle shard could still age: [wrong-892](wrong-892.md).
 
 **Tests.** `DeletionAgeTest.deadBackendsDoNotAgeIt`, `backendsThatAnswerButConfirmNothingDoNotAgeIt` and `aPauseOfEveryNodeDoesNotAgeIt` failed first. Each also requires that the deletion is forgotten afterwards.
 

@@ -74,13 +74,8 @@ final class Contacts {
         return linkTo(backend).contact().isWithin(loop.timings().linkSilence());
     }
 
-    /** For how long no backend has been heard. */
-    Duration silence() {
-        long nowNs = loop.awakeNs();
-        return Duration.ofNanos(links.values().stream()
-                .mapToLong(link -> nowNs - link.heardNs)
-                .min()
-                .orElse(0));
+    Duration silenceOf(String backend) {
+        return Duration.ofNanos(loop.awakeNs() - linkTo(backend).heardNs);
     }
 
     Jitter jitterOf(String backend) {

@@ -285,10 +285,10 @@ public final class Writer {
 
     /** An outage begins once a shard has been unable to take writes for a while. A pause is one too, since it stops these calls. */
     private void watchForOutages() {
-        long silentNs = contacts.silence().toNanos();
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.log();
             if (log != null) {
+                long silentNs = contacts.silenceOf(log.segment().backend()).toNanos();
                 long stuckNs = log.isWritable() ? shard.progress.unreleased().toNanos() : loop.nowNs() - shard.gainedNs;
                 log.clock().outageBeginsIn(loop.timings().unwritable().minusNanos(Math.max(silentNs, stuckNs)));
             }

@@ -83,6 +83,35 @@ class DeletionAgeTest {
     }
 
     @Test
+    void anIdleShardsDeadBrokersDoNotAgeItThoughAServiceAnswers() {
+        assertAnIdleOutageDoesNotAgeIt();
+    }
+
+    @Test
+    @KnownBug(id = "wrong-892", failsWith = "the older version after the outage")
+    void anIdleShardsDeadBucketDoesNotAgeIt() {
+        assertThat(scene.tryTo("POST /_log/switch", "{'to':'objects'}").status())
+                .isEqualTo(202);
+        scene.world.runFor(Duration.ofSeconds(2));
+        assertAnIdleOutageDoesNotAgeIt();
+    }
+
+    private void assertAnIdleOutageDoesNotAgeIt() {
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).pause());
+        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
+        scene.world.runFor(Duration.ofSeconds(70));
+        outage.lift();
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).resume());
+
+        assertThat(putOlderVersion()).as("the older version after the outage").isEqualTo(409);
+        assertItHasMostOfItsTimeLeft();
+    }
+
+    @Test
     void aPauseOfEveryNodeDoesNotAgeIt() {
         scene.cluster.names().forEach(name -> scene.cluster.node(name).pause());
         scene.world.runFor(Duration.ofSeconds(70));

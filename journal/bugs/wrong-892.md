@@ -1,0 +1,14 @@
+# wrong-892: an idle shard aged its deletions in an outage
+
+**Open in part.** **Found by** the tester of [wrong-850](wrong-850.md)'s fix, a model, on real processes.
+
+**How it showed.** The brokers and the bucket were paused for 63 s, and nobody wrote. Afterwards older external versions brought back 8 of 8 deleted documents.
+
+**Cause.** A writer saw no outage while any backend answered its knocks, and an object-log service answers without its bucket.
+
+**Fix,** for shards on brokers. Only the silence of a shard's own backend counts. `DeletionAgeTest.anIdleShardsDeadBrokersDoNotAgeItThoughAServiceAnswers` fails without it.
+
+**Cost.** An idle shard on a dead backend remembers for longer, although a write would have made it fall back.
+
+**Left.** An idle shard on objects, whose service answers: `anIdleShardsDeadBucketDoesNotAgeIt` is expected to fail. Only a put shows that a bucket takes writes.
+Each writer would have to make one every second or two, for a minute after each deletion. That was not built.
