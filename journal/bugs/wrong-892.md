@@ -12,3 +12,5 @@
 
 **Left.** An idle shard on objects, whose service answers: `anIdleShardsDeadBucketDoesNotAgeIt` is expected to fail. Only a put shows that a bucket takes writes.
 Each writer would have to make one every second or two, for a minute after each deletion. That was not built.
+
+**A slip.** The first form of the fix also asked an unwritable log for its segment, which would have stopped the writer. Reading caught it a minute later.

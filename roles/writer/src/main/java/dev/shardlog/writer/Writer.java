@@ -288,9 +288,12 @@ public final class Writer {
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.log();
             if (log != null) {
-                long silentNs = contacts.silenceOf(log.segment().backend()).toNanos();
-                long stuckNs = log.isWritable() ? shard.progress.unreleased().toNanos() : loop.nowNs() - shard.gainedNs;
-                log.clock().outageBeginsIn(loop.timings().unwritable().minusNanos(Math.max(silentNs, stuckNs)));
+                long stuckNs = log.isWritable()
+                        ? Math.max(
+                                shard.progress.unreleased().toNanos(),
+                                contacts.silenceOf(log.segment().backend()).toNanos())
+                        : loop.nowNs() - shard.gainedNs;
+                log.clock().outageBeginsIn(loop.timings().unwritable().minusNanos(stuckNs));
             }
         }
     }
