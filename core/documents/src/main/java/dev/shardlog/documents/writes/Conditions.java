@@ -197,10 +197,15 @@ public record Conditions(
     /** @param before the version of the document or of its recent deletion, or else -1 */
     public long versionAfter(long before) {
         return switch (check) {
-            case NONE, PLAIN, ABSENT, SEQ_NO -> Math.max(before, 0) + 1;
+            case NONE, PLAIN, ABSENT, SEQ_NO -> nextVersion(before);
             case EXTERNAL, EXTERNAL_GTE, COPIED -> number;
-            case MERGED -> before <= number ? number : before + 1;
+            case MERGED -> before <= number ? number : nextVersion(before);
         };
+    }
+
+    /** The greatest version stays, since a negative one would stand for no document, and let any older one follow. */
+    static long nextVersion(long before) {
+        return Math.clamp(before, 0, Long.MAX_VALUE - 1) + 1;
     }
 
     public byte[] encode() {

@@ -321,7 +321,7 @@ public final class Effects {
             if (conflicted != null && !whole) {
                 return conflicted;
             }
-            long version = conditions == null ? Math.max(before, 0) + 1 : conditions.versionAfter(before);
+            long version = conditions == null ? Conditions.nextVersion(before) : conditions.versionAfter(before);
             if (write.op() == Op.DELETE && !whole) {
                 return delete(mapping, turn, old != null, version);
             }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.query.hits.Highlight;
+import dev.shardlog.query.hits.SourcePaths;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.queries.Query;
 import dev.shardlog.runtime.Failure;
@@ -70,7 +71,7 @@ final class Highlighter implements Detail {
             long parsedBytes = SearchMemory.parsedBytes(bytes);
             budget.spendOnDetails(bytes.length);
             budget.borrow(parsedBytes);
-            Map<List<String>, List<JsonNode>> values = SourceValues.gather(
+            Map<SourcePaths, List<JsonNode>> values = SourceValues.gather(
                     bytes, fields.stream().map(each -> each.field().sourcePaths()), budget);
             for (Prepared each : fields) {
                 String text = textOf(

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.queries.spans.SpanMultiTermQueryWrapper;
@@ -104,12 +105,12 @@ final class SoughtWords {
             case PhrasePrefix(MatchPhrase phrase, int _)
             when counts(phrase.path()) -> analyse(phrase.text(), () -> addUnfinishedPhrase(phrase));
             case ScoredTerm(String path, String text) when counts(path) -> found.add(new TermQuery(term(text)));
-            case dev.shardlog.query.queries.Terms terms when counts(terms.path()) -> addTerms(terms.terms());
+            case dev.shardlog.query.queries.Terms terms when counts(terms.path()) -> addAsOne(terms.terms());
             case SynonymTerms(String path, List<String> terms) when counts(path) -> addTerms(terms);
             case Fuzzy fuzzy when counts(fuzzy.path()) -> addFuzzy(fuzzy.term(), fuzzy.fuzziness());
             case TermPrefix prefix when counts(prefix.path()) -> found.add(prefixOf(prefix.prefix()));
             case TermRange range
-            when counts(range.path()) ->
+            when counts(range.path()) && !range.isExists() ->
                 found.add(counted(TermRangeQuery.newStringRange(
                         FIELD, range.from(), range.to(), range.includeFrom(), range.includeTo())));
             case PatternMatch match
@@ -137,6 +138,15 @@ final class SoughtWords {
 
     private void addTerms(List<String> texts) {
         texts.forEach(text -> found.add(new TermQuery(term(text))));
+    }
+
+    private void addAsOne(List<String> texts) {
+        if (texts.size() > 1) {
+            found.add(new AnyWord(
+                    texts.stream().map(text -> term(text).text()).collect(Collectors.toSet()), found.size()));
+        } else {
+            addTerms(texts);
+        }
     }
 
     private void addWords(Match match, @Nullable BoolPrefix typed) throws IOException {

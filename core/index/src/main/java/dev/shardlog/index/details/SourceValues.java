@@ -8,12 +8,14 @@ import dev.shardlog.index.hits.TopHits;
 import dev.shardlog.index.matching.Budget;
 import dev.shardlog.index.store.Analyzers;
 import dev.shardlog.query.hits.SourceField;
+import dev.shardlog.query.hits.SourcePaths;
 import dev.shardlog.query.model.SearchMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -35,7 +37,7 @@ record SourceValues(List<SourceField> fields, Budget budget) implements Detail {
             long parsedBytes = SearchMemory.parsedBytes(source);
             budget.borrow(parsedBytes);
             budget.spendOnDetails(source.length + fields.size());
-            Map<List<String>, List<JsonNode>> values =
+            Map<SourcePaths, List<JsonNode>> values =
                     gather(source, fields.stream().map(SourceField::sourcePaths), budget);
             for (SourceField field : fields) {
                 show(field, values, into.get(i));
@@ -44,7 +46,7 @@ record SourceValues(List<SourceField> fields, Budget budget) implements Detail {
         }
     }
 
-    private void show(SourceField field, Map<List<String>, List<JsonNode>> values, ObjectNode hit) throws IOException {
+    private void show(SourceField field, Map<SourcePaths, List<JsonNode>> values, ObjectNode hit) throws IOException {
         ArrayNode list = hit.arrayNode();
         for (JsonNode value : requireNonNull(values.get(field.sourcePaths()))) {
             budget.spendOnDetails(BYTES_PER_VALUE);
@@ -67,27 +69,46 @@ record SourceValues(List<SourceField> fields, Budget budget) implements Detail {
         return budget.analysing(keyword, () -> Analyzers.normalizeStored(normalizer, keyword));
     }
 
-    /** For each list of paths, what lies at any of them, in the source's order and with arrays taken apart. */
-    static Map<List<String>, List<JsonNode>> gather(byte[] source, Stream<List<String>> wanted, Budget budget) {
-        Map<List<String>, List<JsonNode>> values = new HashMap<>();
-        Map<String, List<List<JsonNode>>> takers = new HashMap<>();
-        wanted.forEach(paths -> values.put(paths, new ArrayList<>()));
-        values.forEach((paths, list) -> {
+    /** For each list of paths, what lies at any of them, with arrays taken apart. */
+    static Map<SourcePaths, List<JsonNode>> gather(byte[] source, Stream<SourcePaths> wanted, Budget budget) {
+        List<Taker> all =
+                wanted.distinct().map(each -> new Taker(each, new TreeMap<>())).toList();
+        Map<String, List<Taker>> takers = new HashMap<>();
+        for (Taker taker : all) {
+            List<String> paths = taker.wanted().paths();
             budget.spendOnDetails(paths.size());
             paths.forEach(path ->
-                    takers.computeIfAbsent(path, first -> new ArrayList<>()).add(list));
-        });
-        gather("", Json.read(source), takers);
+                    takers.computeIfAbsent(path, first -> new ArrayList<>()).add(taker));
+        }
+        gather("", 0, Json.read(source), takers);
+        Map<SourcePaths, List<JsonNode>> values = new HashMap<>();
+        all.forEach(taker -> values.put(taker.wanted(), taker.drain()));
         return values;
     }
 
-    private static void gather(String path, JsonNode json, Map<String, List<List<JsonNode>>> takers) {
+    private static void gather(String path, int arrays, JsonNode json, Map<String, List<Taker>> takers) {
         if (json.isArray()) {
-            json.forEach(element -> gather(path, element, takers));
+            json.forEach(element -> gather(path, arrays + 1, element, takers));
         } else if (takers.containsKey(path)) {
-            takers.get(path).forEach(list -> list.add(json));
+            takers.get(path).forEach(taker -> taker.add(arrays, json));
         } else {
-            json.forEachEntry((name, member) -> gather(path.isEmpty() ? name : path + "." + name, member, takers));
+            json.forEachEntry(
+                    (name, member) -> gather(path.isEmpty() ? name : path + "." + name, arrays, member, takers));
+        }
+    }
+
+    /** Collects values by the number of arrays around them. */
+    private record Taker(SourcePaths wanted, Map<Integer, List<JsonNode>> byDepth) {
+        void add(int arrays, JsonNode value) {
+            byDepth.computeIfAbsent(wanted.stored() ? 0 : arrays, first -> new ArrayList<>())
+                    .add(value);
+        }
+
+        List<JsonNode> drain() {
+            List<JsonNode> values =
+                    byDepth.values().stream().flatMap(List::stream).toList();
+            byDepth.clear();
+            return values;
         }
     }
 }

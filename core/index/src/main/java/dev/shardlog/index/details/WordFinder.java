@@ -9,6 +9,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.analysis.TokenFilter;
@@ -18,6 +20,7 @@ import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
+import org.apache.lucene.search.uhighlight.LabelledCharArrayMatcher;
 import org.apache.lucene.search.uhighlight.MemoryIndexOffsetStrategy;
 import org.apache.lucene.search.uhighlight.OffsetsEnum;
 import org.apache.lucene.search.uhighlight.UHComponents;
@@ -75,6 +78,14 @@ final class WordFinder extends UnifiedHighlighter {
                         return new CountedWords(super.tokenStream(text));
                     }
                 };
+    }
+
+    @Override
+    protected LabelledCharArrayMatcher[] getAutomata(String field, Query any, Set<HighlightFlag> flags) {
+        Stream<AnyWord> sets = ((DisjunctionMaxQuery) any)
+                .getDisjuncts().stream().filter(AnyWord.class::isInstance).map(AnyWord.class::cast);
+        return Stream.concat(Stream.of(super.getAutomata(field, any, flags)), sets)
+                .toArray(LabelledCharArrayMatcher[]::new);
     }
 
     private static Analyzer apart(Analyzer analyzer) {

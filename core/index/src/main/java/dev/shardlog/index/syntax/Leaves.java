@@ -194,8 +194,16 @@ final class Leaves {
                         "range",
                         path,
                         copy("time_zone", Json.object(), "time_zone")
-                                .put(withFrom ? "gte" : "gt", from == null ? null : normalized(path, from))
+                                .put(
+                                        withFrom || from == null ? "gte" : "gt",
+                                        from != null ? normalized(path, from) : to == null ? leastTermOf(path) : null)
                                 .put(withTo ? "lte" : "lt", to == null ? null : normalized(path, to))));
+    }
+
+    /** A range of all terms needs a start, or it would be taken for an {@code exists}. Null for other types. */
+    private @Nullable String leastTermOf(String path) {
+        Field field = parser.mapping().searchable(path);
+        return field != null && (field.type() == FieldType.TEXT || field.type() == FieldType.KEYWORD) ? "" : null;
     }
 
     private Map<String, Float> fieldsOf(@Nullable String field) {

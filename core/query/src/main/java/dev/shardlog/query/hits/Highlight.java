@@ -27,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public record Highlight(
         String path,
-        List<String> sourcePaths,
+        SourcePaths sourcePaths,
         @Nullable String nullValue,
         @Nullable Analysis analysis,
         @Nullable Analysis normalizer,
@@ -101,9 +101,11 @@ public record Highlight(
                                 path,
                                 new Highlight(
                                         path,
-                                        field.options().values().stored() && !Json.flag(options, "force_source", false)
-                                                ? parser.mapping().sourcePathsOf(path)
-                                                : List.of(parser.mapping().sourcePathOf(path)),
+                                        SourcePaths.of(
+                                                parser.mapping(),
+                                                path,
+                                                field.options().values().stored()
+                                                        && !Json.flag(options, "force_source", false)),
                                         field.options().values().nullValue(),
                                         field.type() == FieldType.TEXT ? parser.indexedBy(field) : null,
                                         parser.mapping().normalizerOf(field),

@@ -34,7 +34,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
  */
 public record SourceField(
         String path,
-        List<String> sourcePaths,
+        SourcePaths sourcePaths,
         FieldType type,
         int ignoreAbove,
         @Nullable Analysis normalizer,
@@ -85,9 +85,7 @@ public record SourceField(
                         path,
                         new SourceField(
                                 path,
-                                stored.contains(path)
-                                        ? mapping.sourcePathsOf(path)
-                                        : List.of(mapping.sourcePathOf(path)),
+                                SourcePaths.of(mapping, path, stored.contains(path)),
                                 field.type(),
                                 field.ignoreAbove(),
                                 mapping.normalizerOf(field),

@@ -188,7 +188,7 @@ final class FieldQueries {
                     path,
                     accessTo(field),
                     from == null ? null : boundOf(path, field, from),
-                    withFrom,
+                    from == null || withFrom,
                     to == null ? null : boundOf(path, field, to),
                     withTo);
         }
@@ -261,13 +261,17 @@ final class FieldQueries {
         List<Query> any = new ArrayList<>();
         for (String path : matching(named != null && named.type() == FieldType.OBJECT ? pattern + ".*" : pattern)) {
             countClause();
-            Field field = requireNonNull(field(path));
-            any.add(
-                    (field.docValues() && !field.dynamicNumber()) || field.type() == FieldType.TEXT
-                            ? new Exists(path)
-                            : between(path, null, true, null, true));
+            any.add(hasValue(path, requireNonNull(field(path))));
         }
         return anyOf(any);
+    }
+
+    Query hasValue(String path, Field field) {
+        if ((field.docValues() && !field.dynamicNumber()) || field.type() == FieldType.TEXT) {
+            return new Exists(path);
+        }
+        Query all = between(path, null, true, null, true);
+        return all instanceof TermRange terms ? terms.asExists() : all;
     }
 
     private static Query anyOf(List<Query> queries) {

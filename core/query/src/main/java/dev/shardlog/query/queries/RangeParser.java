@@ -37,8 +37,8 @@ final class RangeParser {
         String to = end(fields, path, options, "lt", "lte", "to");
         boolean withFrom = !options.hasNonNull("gt") && Json.flag(options, "include_lower", true);
         boolean withTo = !options.hasNonNull("lt") && Json.flag(options, "include_upper", true);
+        Field field = fields.leaf(path);
         if (options.hasNonNull("format") || options.hasNonNull("time_zone")) {
-            Field field = fields.leaf(path);
             DateFormat format = DateFormat.parse(
                     options, field == null ? DateFormat.USUAL : fields.mapping().dateFormatOf(field));
             if (field != null && field.type() == FieldType.DATE) {
@@ -47,7 +47,10 @@ final class RangeParser {
                 return fields.between(path, field.with(FieldOptions.NONE), from, withFrom, to, withTo);
             }
         }
-        return fields.between(path, from, withFrom, to, withTo);
+        // As in OpenSearch, it finds texts with no words too, and marks nothing.
+        return from == null && to == null && field != null
+                ? fields.hasValue(path, field)
+                : fields.between(path, field, from, withFrom, to, withTo);
     }
 
     private static @Nullable String end(FieldQueries fields, String path, JsonNode options, String... names) {

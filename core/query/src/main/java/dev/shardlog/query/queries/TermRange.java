@@ -11,4 +11,13 @@ public record TermRange(
         @Nullable String from,
         boolean includeFrom,
         @Nullable String to,
-        boolean includeTo) implements Query {}
+        boolean includeTo) implements Query {
+    /** Stands for an {@code exists} on terms without a column. Every other range includes its start if that is open. */
+    TermRange asExists() {
+        return new TermRange(path, access, null, false, null, false);
+    }
+
+    public boolean isExists() {
+        return from == null && !includeFrom;
+    }
+}

@@ -29,7 +29,6 @@ record Action(
         Conditions conditions,
         @Nullable SourceFilter source,
         @Nullable Failure refusal) {
-    private static final long MAX_VERSION = 9_200_000_000_000_000_000L;
 
     enum Verb {
         INDEX("index", Op.UPSERT),
@@ -138,8 +137,8 @@ record Action(
             throw invalid("[" + name + "] is missing");
         }
         long number = text.matches("[0-9]{1,19}") ? Long.parseUnsignedLong(text) : -1;
-        if (number < least || number > MAX_VERSION) {
-            throw invalid("[" + name + "] must be a whole number from " + least + " to " + MAX_VERSION + ", not ["
+        if (number < least) {
+            throw invalid("[" + name + "] must be a whole number from " + least + " to " + Long.MAX_VALUE + ", not ["
                     + text + "]");
         }
         return number;

@@ -15,7 +15,9 @@ import dev.shardlog.runtime.Failure;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -43,10 +45,14 @@ final class DocumentJson {
         ApiError error = item.error();
         return error != null
                 ? Replies.error(error)
-                : reply(status(item), ITEM_BYTES, out -> result(item, context, out));
+                : reply(status(item), ITEM_BYTES, out -> result(item, context, wrote(item), out));
     }
 
     static Reply bulk(List<Item> items, Context context, long tookMillis) {
+        Set<String> written = items.stream()
+                .filter(item -> context.forced() && wrote(item))
+                .map(item -> item.index)
+                .collect(Collectors.toSet());
         return reply(200, ITEM_BYTES * items.size(), out -> {
             out.writeNumberProperty("took", tookMillis);
             out.writeBooleanProperty("errors", items.stream().anyMatch(item -> item.error() != null));
@@ -55,7 +61,7 @@ final class DocumentJson {
                 out.writeStartObject().writeObjectPropertyStart(item.action.verb().label);
                 ApiError error = item.error();
                 if (error == null) {
-                    result(item, context, out);
+                    result(item, context, written.contains(item.index), out);
                     out.writeNumberProperty("status", status(item));
                 } else {
                     putError(item.index, item.id, error, out);
@@ -95,13 +101,18 @@ final class DocumentJson {
         };
     }
 
-    private static void result(Item item, Context context, JsonGenerator out) {
+    private static boolean wrote(Item item) {
+        return item.error() == null && item.outcome.kind() != Outcome.Kind.NOOP;
+    }
+
+    /** @param written whether the request wrote to the item's index, without which OpenSearch forces no refresh */
+    private static void result(Item item, Context context, boolean written, JsonGenerator out) {
         Outcome outcome = item.outcome;
         boolean noop = outcome.kind() == Outcome.Kind.NOOP;
         out.writeStringProperty("_index", item.index).writeStringProperty("_id", item.id);
         out.writeNumberProperty("_version", outcome.version());
         out.writeStringProperty("result", outcome.kind().name().toLowerCase(Locale.ROOT));
-        if (context.forced() && !noop) {
+        if (context.forced() && written) {
             out.writeBooleanProperty("forced_refresh", true);
         }
         out.writeObjectPropertyStart("_shards")
