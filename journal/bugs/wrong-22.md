@@ -18,4 +18,4 @@ No indexer can tell that a spelling has gone from the others. So each reports an
 
 **Tests.** `aSpellingThatWentAfterTheSurveyGivesUpItsPlaceOnEveryIndexer` and `aSpellingThatCameAfterTheSurveyTakesItsPlaceOnEveryIndexer`.
 
-**Its cost.** The spellings are sent once more. Such a search takes another round if the places change, and gets 503 after eight. Not measured. Scores still go by the survey's counts.
+**Its cost.** The spellings are sent once more. Such a search takes another round if the places change, up to eight ([hang-900](hang-900.md)). Not measured. Scores still go by the survey's counts.

@@ -234,8 +234,8 @@ final class Rounds {
                         .allMatch(word -> word.holdsAmong(spellings.getOrDefault(word.name(), List.of()))))
                 .toList();
         if (!outdated.isEmpty() && ++respellings > MOST_RESPELLINGS) {
-            throw Failure.retryable(
-                    "the terms that a fuzzy or unfinished word stands for kept changing during the search");
+            // A feed can change them in every round. Each group then keeps its own choice, as OpenSearch's shards do.
+            return List.of();
         }
         return outdated.stream().map(group -> group.findAgain(latest)).toList();
     }

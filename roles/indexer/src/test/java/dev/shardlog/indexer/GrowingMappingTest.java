@@ -169,6 +169,28 @@ class GrowingMappingTest {
                 .isOne();
     }
 
+    @Test
+    void aTypeAheadIsAnsweredThoughItsTermsNeverSettle() {
+        rig.world
+                .wires()
+                .setExtraDelay(message ->
+                        Duration.ofMillis(message.request() instanceof IndexerMessages.SearchPartitions ? 400 : 0));
+        String search = """
+                {"query":{"match_phrase_prefix":{"title":{"query":"oak d","max_expansions":3}}}}""";
+        CompletableFuture<JsonReply> reply =
+                rig.client.searching().search("shop", SearchParameters.NONE, search.getBytes(UTF_8));
+        for (int n = 9999; !reply.isDone(); n--) {
+            rig.append(Write.upsert("shop", "new-" + n, "{\"title\":\"oak d" + n + "\"}"));
+            if (n % 10 == 0) {
+                rig.refresh("shop");
+            }
+        }
+
+        assertThat(total(rig.await(reply)))
+                .as("at least three, and at most three of each partition")
+                .isBetween(3, 6);
+    }
+
     private void addFields() {
         rig.append(Write.set("shop", "p0", "{\"title\":\"desk\",\"f" + fields++ + "\":\"oak\"}"));
         rig.world.after(Duration.ofMillis(50), this::addFields);
