@@ -32,6 +32,11 @@ class RunTest {
               {"id": "old", "at_s": 4, "action": "kill", "role": "broker", "pick": {"same_as": "saved"}, "disk": "saved", "lose_unsynced": true},
               {"id": "back", "at_s": 5, "action": "switch", "to": "brokers"}]""";
 
+    /** A run repeats a failed creation of its index, but no fault has begun by then. */
+    private static void requireFirstCreation(String said) {
+        assertThat(said).doesNotStartWith(Run.CREATION_FAILED);
+    }
+
     @Test
     void aSwitchThereAndBackUnderFaultsKeepsEveryPromise(@TempDir Path dir) throws Exception {
         Scenario scenario = ScenarioFile.read(
@@ -47,7 +52,8 @@ class RunTest {
                         TIMELINE));
         Report report;
         try (Site site = Site.start(scenario, dir, null, false)) {
-            report = Run.execute(scenario, new MadeUpCatalog(1), site, new Run.Options(false, false), line -> {});
+            report = Run.execute(
+                    scenario, new MadeUpCatalog(1), site, new Run.Options(false, false), RunTest::requireFirstCreation);
         }
         assertThat(report.promises())
                 .filteredOn(outcome -> outcome.promise() != Promise.GENERATOR_KEEPS_TIME)
@@ -82,7 +88,8 @@ class RunTest {
             assertThat(site.urlsByZone(scenario, Calls.insist(site.api()::status)))
                     .hasSize(2)
                     .allSatisfy(zone -> assertThat(zone.urls()).hasSize(2));
-            report = Run.execute(scenario, Catalog.of(scenario), site, new Run.Options(false, false), line -> {});
+            report = Run.execute(
+                    scenario, Catalog.of(scenario), site, new Run.Options(false, false), RunTest::requireFirstCreation);
         }
         assertThat(report.promises())
                 .filteredOn(outcome -> outcome.promise() != Promise.GENERATOR_KEEPS_TIME)
@@ -111,7 +118,12 @@ class RunTest {
                 RunThreads workers = new RunThreads()) {
             workers.forEach(2, 2, nth -> () -> {
                 Path file = dir.resolve(nth + ".part");
-                Run.executePart(scenario, new Part("test", nth + 1, 2), new MadeUpCatalog(1), site, line -> {})
+                Run.executePart(
+                                scenario,
+                                new Part("test", nth + 1, 2),
+                                new MadeUpCatalog(1),
+                                site,
+                                RunTest::requireFirstCreation)
                         .write(file);
                 parts.add(Findings.read(file));
             });
