@@ -3,6 +3,7 @@
 import copy
 import json
 
+import deletion_cases
 import faults
 import feed_corruptions
 import log_scenarios
@@ -461,4 +462,4 @@ def selftest(sound):
         corrupt(events)
         if promise not in judge(events).broken:
             wrong.append(f"{corrupt.__name__} is not caught as '{promise}'")
-    return wrong
+    return [*wrong, *deletion_cases.misjudged()]

@@ -30,15 +30,16 @@ def in_running_time(records, taken_over):
     """Adds `running` to one shard's records. The time from a record to the next takeover ages no deletion."""
     skipped, last = 0, inf
     for position, record in records.items():
-        skipped += max((at - last for at in taken_over if last < at <= record["timestamp"]), default=0)
-        last = record["timestamp"]
-        yield position, record | {"running": last - skipped}
+        skip = max((at - last for at in taken_over if last < at <= record["timestamp"]), default=0)
+        skipped, last = skipped + skip, record["timestamp"]
+        yield position, record | {"running": last - skipped}, skip
 
 
 def replay(run):
     states, deletions, taken_over = {}, {}, takeovers(run)
     for shard, records in run.log.items():
-        for position, record in in_running_time(records, taken_over[shard]):
+        for position, record, skip in in_running_time(records, taken_over[shard]):
+            run.skipped[shard, position] = skip
             sent, key = run.owner.get((shard, position)), (record["index"], record["id"])
             if not sent or not is_replayed(record["index"]):
                 continue
@@ -67,7 +68,9 @@ def may_outlast_outages(run, record, deleter, deleted_at):
     for position in (position for position in run.log[shard] if first <= position <= record["position"]):
         known = run.known_by[shard, position]
         if known - invoked > OUTAGE_AFTER and run.faults_during(invoked, known):
-            stalled, counted = stalled + known - max(invoked, counted), known
+            # The running time lacks a takeover's share of the stall already.
+            left_out = min(run.skipped[shard, position] / 1e6, known - invoked) if position > first else 0
+            stalled, counted = stalled + known - max(invoked, counted) - left_out, known
         if sent := run.owner.get((shard, position)):
             invoked = max(invoked, sent.invoked)
     return record["running"] - deleted_at < (DELETION_MEMORY + stalled) * 1e6

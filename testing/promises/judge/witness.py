@@ -95,6 +95,7 @@ class Witness:
         self.seen = {}  # place -> when a client first saw it
         self.sent, self.owner = [], {}  # place -> Sent
         self.shard_of = {}
+        self.skipped = {}  # place -> the microseconds that a takeover just before it left out of the running time
         self.timelines = defaultdict(list)  # (index, id) -> [(place, state)]
         self.rejected, self.slowest = set(), 0
         starts = [event for event in self.events["node"] if event["state"] == "started"]
