@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.backends.StoredTails;
+import dev.shardlog.cluster.backends.Witness;
 import dev.shardlog.log.Segment;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +108,36 @@ class UnreleasedTailTest {
 
         scene.runMillis(15_000);
         assertThat(scene.shard(0).isOpen()).as("whether the shard opens").isEqualTo(!isReleased);
+    }
+
+    @Test
+    @KnownBug(id = "hang-10", failsWith = "whether the shard opens")
+    void aShardsVeryFirstBlockDoesNotHoldItEither() {
+        Scene unused = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 1, 0, Duration.ofHours(1)), BROKERS);
+        unused.runMillis(6000);
+        List<Wires.Rule> cuts = Stream.of("broker-2", "broker-3")
+                .map(broker -> unused.world.wires().drop(unused.between(unused.owner(0), broker, false)))
+                .toList();
+        unused.app.detach(unused.call(0).sendTo(unused.owner(0)));
+        unused.runMillis(50);
+        Segment open = unused.open(0);
+        unused.cluster.names().forEach(name -> unused.cluster.node(name).kill());
+        cuts.forEach(Wires.Rule::lift);
+        Rot.destroy(unused.cluster.node("broker-1").disk(), open.id(), open.offsetOf(0));
+        unused.cluster.names().forEach(unused.cluster::reboot);
+        unused.runMillis(15_000);
+        assertThat(unused.shard(0).isOpen()).as("whether the shard opens").isTrue();
+    }
+
+    @Test
+    void aWitnessThatIsNotHeardHoldsIt() {
+        sendToOneBroker();
+        scene.world
+                .wires()
+                .drop(message ->
+                        message.request() instanceof Witness.Ask && message.to().equals("coordinator-1"));
+        loseTheBlockAndRestart(cluster.names());
+        assertWaits();
     }
 
     @Test
