@@ -17,3 +17,4 @@ The refusal is recorded, so it stands if the backend is allowed again, and the w
 **Cost.** None in the usual path. A fallback that is under way when its backend is excluded is now called off.
 
 **Left.** Servers that are turned off without a drain or a removal can still get a late link. The shard's readers then wait until they are back.
+That breaks no promise: it costs time, and no write.

@@ -14,3 +14,4 @@ going on while the others run, and the operator's way out after a power loss.
 **Cost.** If a power loss catches a put on one disk only, and that file's header is then damaged, the store waits until an operator deletes the file.
 
 **Left.** The rule is off while a node has lost its horizon, which is a third fault.
+That is [loss-856](loss-856.md).

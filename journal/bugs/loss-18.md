@@ -18,3 +18,4 @@ Now that holds only if every other node that uses the bucket finds the new label
 **Cost.** The node on the right bucket waits too, since nothing says which one that is. While another node of the bucket is down or silent, a run's first upload waits for one commit.
 
 **Left.** Of nodes that cannot compare, the one on the copy may win. Nothing confirmed is lost then, if the copy is whole; otherwise see [loss-7](loss-7.md).
+A copy that is not whole is [loss-858](loss-858.md).

@@ -21,5 +21,6 @@
 | Remember a rule from a GET for ten minutes | Health would stay yellow that long after the rule's removal. The object is read again every 5 s instead |
 
 **Not covered.** Shards that are on objects, or fall back there, still write to an unfit bucket, as health says. A rule that moves objects to cold storage sends no header.
+Writes to an unfit bucket are [loss-855](loss-855.md). Rules for cold storage are now read (`S3BucketTest.aRuleThatMovesOurObjectsToColdStorageIsKnownUntilItIsRemoved`), but for [hang-853](hang-853.md).
 
 **A wrong guess.** The first version also noted the answer to the client's warm-up GET, which is for no object, and so kept a rule that a test's store had dropped.

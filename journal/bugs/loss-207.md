@@ -16,5 +16,6 @@ Making cleanup wait for the twins: a full bucket waits for cleanup.
 **Cost.** Bases take twice their room, and each new object is read three times. The scrub reads up to 1 MB/s on each indexer. A bundled store with less than an eighth free gets no twins, and health says so.
 
 **It leaves** the bases of 0.5.0 with one copy until the scrub has reached them.
+Damage until then leaves no sound copy, which is beyond the faults that are survived.
 
 **Test.** `DamagedBasesTest`.

@@ -15,3 +15,4 @@ A pack that changes places already fails the checksums of its files.
 **Cost.** One more field in new manifests.
 
 **Left.** Two manifests of one partition, both from before the upgrade, are told apart only when one is opened.
+That is [loss-859](loss-859.md).

@@ -17,3 +17,4 @@ It now logs the claim that the real 0.5.0 made.
 
 **Left.** A claim of 0.5.0 names no token, so for its five minutes equal actions of any token join it, and a limited token's other actions are logged as new.
 If a claim expires between two trips of one request, the earlier form is logged, and is then treated in the same way.
+That is [loss-857](loss-857.md).

@@ -49,3 +49,4 @@ A rewind now gives the hold a new generation; a pass that was still on its way c
 
 **Left.** The loss of files counts from when it can be known: the node is judged down within a second, or a running one reads them. A trim within that gap, beside a snapshot that is damaged unnoticed,
 is the same as losing both copies just after it. So is a holder that returns empty just before a `Relocate` or `Rearrange` commits. The random simulator does not change the retention.
+That rest takes the loss of every copy, which is beyond the faults that are survived.

@@ -27,3 +27,4 @@ ended short and gave positions again, while green. Brokers that came back empty 
 **Cost.** A node that moves to another address joins only once its last run is judged down: up to 2.5 s. Messages between nodes changed. Speed was not measured.
 
 **Left.** A refused node says so in its log and keeps trying; health does not name it. A waiting twin takes the name when the first node stops, which counts as one empty disk.
+Neither breaks a promise, since one empty disk is survived.

@@ -15,3 +15,4 @@ The order alone would not do: coordinators that had stood in for silent indexers
 **Cost,** not measured. While the usual witnesses are late, writes wait for the busier disks of stores and indexers, and for 200 ms or more when those fall silent.
 
 **What is left.** A write that is acknowledged while no member, store or indexer answers has only witnesses that may start empty.
+With two bad disks of brokers besides, that is [loss-20](loss-20.md).

@@ -26,3 +26,4 @@ A backup from before the last restart is refused until the operator stores the l
 
 **Left.** While the metadata is slow or down, the label is renewed late, and the bucket that a move left behind is refused only by nodes that run. A copy that was made while nodes ran is accepted if no node on the real bucket answers. Open segments are then guarded as in [loss-8](loss-8.md), and reads of what it lacks fail.
 An endpoint that is turned to another store while a node runs gets calls for up to 10 s. A store that takes no PUT is proved by its label alone.
+The accepted copy is [loss-858](loss-858.md). `move-bucket` now fences the bucket that it leaves (`BucketMoveTest.aWriterAndItsServiceThatHearNothingOfTheMoveAcknowledgeNothingInTheOldBucket`). A turned endpoint acts as a bucket that loses what it confirmed, as in [loss-8](loss-8.md).

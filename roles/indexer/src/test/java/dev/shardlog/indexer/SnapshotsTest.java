@@ -6,6 +6,7 @@ import dev.shardlog.cluster.Partition;
 import dev.shardlog.indexer.snapshot.Snapshot;
 import dev.shardlog.indexer.snapshot.SnapshotManifest;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
 import java.time.Duration;
@@ -139,6 +140,26 @@ class SnapshotsTest {
         rig.world.runFor(Duration.ofMinutes(2));
         BOTH.forEach(name -> rig.restart(name, new MemoryFolders()));
         rig.assertAgreesWithModel("shop");
+    }
+
+    @Test
+    @KnownBug(id = "loss-859", failsWith = "the snapshot with another's manifest")
+    void anEarlierManifestThatNamesNoKeyCountsAsDamage() {
+        Rig rig = started(1, 1);
+        Partition partition = rig.state.layout().partitions().getFirst();
+        write(rig, 200);
+        rig.awaitCleanup();
+        SnapshotManifest earlier = SnapshotManifest.decode(
+                rig.bucket.objects().get(Snapshot.of(rig.state, partition).manifest()));
+        write(rig, 200);
+        rig.awaitCleanup();
+        String last = Snapshot.of(rig.state, partition).manifest();
+        rig.bucket.objects().put(last, new SnapshotManifest(earlier.files()).encode());
+
+        rig.world.runFor(Duration.ofMinutes(2));
+        assertThat(Snapshot.of(rig.state, partition).manifest())
+                .as("the snapshot with another's manifest")
+                .isNotEqualTo(last);
     }
 
     @Test

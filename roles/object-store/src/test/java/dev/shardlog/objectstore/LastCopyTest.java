@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.objectstore.StoreMessages.StoreSalvage;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -99,6 +100,24 @@ class LastCopyTest {
         store.flipHeaders(0, damaged);
         store.powerCycle();
         assertThat(world.await(store.get(2, "a"))).contains(1000);
+    }
+
+    @Test
+    @KnownBug(id = "loss-856", failsWith = "the get of an acknowledged put")
+    void aNewObjectWithNoSoundHeaderIsNotTakenForAbsentBesideAnOldDiskAndALostRoot() {
+        world.await(store.put(0, "old", 100));
+        store.settle();
+        SimDisk old = store.disk(1).copy();
+        store.hosts[2].kill();
+        world.await(store.put(0, "a", 1000));
+        store.flipHeaders(0, fileOf(0, "a"));
+        store.restart(1, old);
+        store.disk(2).loseFile(InventoryFiles.ROOT);
+        store.powerCycle();
+
+        String answer =
+                world.await(store.get(2, "a").handle((found, error) -> error == null ? found.toString() : "refused"));
+        assertThat(answer).as("the get of an acknowledged put").isEqualTo("refused");
     }
 
     @Test

@@ -23,6 +23,7 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.ObjectLog;
 import dev.shardlog.objectlog.format.Keys;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
@@ -152,6 +153,23 @@ final class BrokerRetentionTest {
         bucket.setLifecycleRule(null);
         scene.until("the move", () -> first(scene).backend().equals(OBJECTS));
         assertThat(scene.verify()).isEqualTo(5);
+    }
+
+    @Test
+    @KnownBug(id = "loss-855", failsWith = "acknowledged by a bucket that will delete it")
+    void noShardFallsBackToABucketWithALifecycleRule() {
+        Scene scene = new Scene(1, BROKERS);
+        scene.cluster.bucket().setLifecycleRule("rule-id=tidy");
+        scene.call(0).await();
+        scene.runMillis(60_000);
+        assertThat(scene.cluster.condition("object-log-1").toString()).contains("a lifecycle rule");
+
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(broker -> scene.cluster.node(broker).kill());
+        var write = scene.call(0).attempt(Duration.ofSeconds(10));
+        scene.until("the write ends", write::isDone);
+        assertThat(write).as("acknowledged by a bucket that will delete it").isCompletedExceptionally();
     }
 
     @Test

@@ -12,6 +12,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 
 /** Tokens that are limited to different indexes learn nothing of each other. */
 class TenantsTest {
+    private static final String EARLIER_DIGEST = "7fa5075bf19058324198f8299132038bb3adabf2207e50aed8dd995321828aef";
+
     private final Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 1, 1, Duration.ofDays(1)), "brokers");
     private final Http http = new Http(scene.cluster, "shop");
     private final SimNode app = scene.world.start("feed");
@@ -58,11 +61,7 @@ class TenantsTest {
     /** A document's id comes from its claim, so tokens of two scopes get the same one only if both go on under the earlier claim. */
     @Test
     void aResendOfWhatWasClaimedWithoutAScopeCountsOnce() {
-        EarlierClaims.log(
-                scene.world,
-                scene.cluster,
-                "order-1",
-                "7fa5075bf19058324198f8299132038bb3adabf2207e50aed8dd995321828aef");
+        EarlierClaims.log(scene.world, scene.cluster, "order-1", EARLIER_DIGEST);
         String till = token("till", "a");
 
         Http.Answer first = send(till, "POST /a/_doc", "{\"n\":1}");
@@ -70,6 +69,19 @@ class TenantsTest {
         assertThat(send(token("all", null), "POST /a/_doc", "{\"n\":1}").json()).isEqualTo(first.json());
         send(till, "POST /a/_doc", "{\"n\":2}");
         assertThat(send(till, "POST /a/_doc", "{\"n\":1}").json()).isEqualTo(first.json());
+    }
+
+    @Test
+    @KnownBug(id = "loss-857", failsWith = "the second token's document")
+    void twoTokensDoNotBothJoinAClaimWithoutAScope() {
+        EarlierClaims.log(scene.world, scene.cluster, "order-1", EARLIER_DIGEST);
+        Http.Answer first = send(token("till", "a"), "POST /a/_doc", "{\"n\":1}");
+        Http.Answer second = send(token("kiosk", "a*"), "POST /a/_doc", "{\"n\":1}");
+
+        assertThat(first.status()).isEqualTo(201);
+        assertThat(second.json().get("_id"))
+                .as("the second token's document")
+                .isNotEqualTo(first.json().get("_id"));
     }
 
     @Test
