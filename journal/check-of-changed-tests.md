@@ -94,3 +94,44 @@ The other changes only add tests, share helpers or follow a signature.
 | `refresh_of_another_index`, `bucket_stalls_in_a_backlog` | They were weaker: one had no backlog, and the other no search. `SearchesInBacklogTest` now has both, and each failed with its bug put back |
 | `refill_after_a_swap_whose_node_stalls` | None was found. `UnheardDeletionTest.aRefillIsKeptIfTheSwapsNodeStallsOnceItIsStoredAndTheResendGets404` now forces its steps. It has not been seen to fail |
 | `entry_of_two_million_writes`, `half_sent_frames` | **Narrower.** They check tighter limits on one class, but not that a whole node's heap survives the case's load |
+
+## The third check
+
+A third model, which wrote none of them, read `8ad27e0b` and the changes from `88fed0ef` to `807c22d6`. A verdict is from reading, unless it names a run. Nobody else has checked its own tightenings.
+
+### Weaker
+
+| Test | Change | Now |
+|---|---|---|
+| The outside judge, `411a8430` | It accepts a longer memory of a deletion after a stall, as [wrong-850](bugs/wrong-850.md)'s fix needs. But it allowed a takeover's time twice | That counts once. `deletion_cases.py` tests both bounds, and failed before |
+| The same | Within a stall's length after the 60 s, either answer passes | **Still weaker:** only the writer knows what it skipped. So the judge would miss wrong-850, which `DeletionAgeTest` catches |
+| `RunTest`, `b279529f` | It no longer demanded that an index is created at the first attempt. That had failed on busy cores ([hang-698](bugs/hang-698.md)) | The check is back, and passed in one run |
+| `UnreleasedTailTest`, `8677175f` | It lost a shard's first block, and a witness that is not heard | Both are back, the first as a known bug |
+| Two more of its cases, and one of `BrokerDamageTest` | They are expected to fail, as [hang-10](bugs/hang-10.md)'s fix was undone | Kept. They demand the same outcomes, and the bug is listed |
+| A tester's recorder, which is not in the repository | It forgave a job's order any answer with "already", if the job was done later. Only a resend after the job's end may get that | A copy demands a resend, a 400, and a job that is done at once. On made-up answers it refused both wrong cases; it has not met a cluster |
+
+The tightened judge's replay accepted one real run of `partitions`, in which no deletion grew old enough to be forgotten. That run failed otherwise, and proves little.
+Its checkout was updated meanwhile, so restarted nodes ran another build and refused searches. Three answers were also up to 0.4 s late, on four cores that compilers shared. It was not repeated.
+
+### As strict
+
+| Test | Why |
+|---|---|
+| `RecoverTest`, `RecoverFixture` | They expect `recover`'s new sentence, which claims less. The checks of the log are the same |
+| `BucketMoveTest`, `SparePacksTest`, `TwoBrokersLostTest`, `StuckShardsTest`, `RollTest`, `GrowingMappingTest`, `SearchTier` | Shared helpers and new arguments leave the old cases' steps as they were |
+| `SimCluster` can give an indexer another bucket | Older tests do that only to object-log services |
+| `SoundDiskTest`, `ColdStartTest`, `EarlierWritesTest` | Their set-ups changed for new cases. In runs, their old forms pass on the new code |
+| `DamageTest` lost a case | It repeated the first of `aRecordThatFitsTheRestOfItsRunDoesNotPoseAsABlock` |
+| `8ad27e0b`'s ports of the two backlog cases | They have the scripts' timings and 60 searches, and demand that the backlog lasts. A cut from the log stands in for the paused bucket; `backlog_cases.py` has real processes |
+| Its port of the refill | It forces the order that the script tries 15 times to hit. Its other changes only add checks |
+
+### With the fix undone
+
+| Fix | What failed |
+|---|---|
+| hang-698 | `HttpApiTest.aTakenNameKeepsItsLabel` |
+| hang-710 | `RefreshTest.refreshesThatShareACommitKeepTheirOwnTails` |
+| wrong-762 | The change of `/resought` in `typing.txt` got 200 |
+| wrong-763 | Both of its searches in `typing.txt` differed from OpenSearch's |
+| loss-764 | 12 cases of `DataFolderTest`, the new one of `BrokerDamageTest`, and two of `LastCopyTest`'s three. `found-1.object` passes either way |
+| A drop is staged before a write to its name | The port of the refill kept 1 document of 13 |
