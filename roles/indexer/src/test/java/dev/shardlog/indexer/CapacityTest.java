@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.documents.mapping.Capacity;
@@ -19,6 +20,7 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.reads.RejectionFinder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +29,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CapacityTest {
     @Test
@@ -80,6 +84,31 @@ class CapacityTest {
         }
         assertThat(rig.state.values("retired/")).isEmpty();
         assertThat(rig.state.values("indexes/")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"new", "others"})
+    void aDeclarationLeavesTheLastFieldToAnAcknowledgedWrite(String index) {
+        Rig rig = new Rig(1, 1, 1).startAll();
+        rig.create("shop", "{}");
+        rig.create("others", "{}");
+        // This header stands for the fields of forty indexes, which take minutes to simulate.
+        ByteBuffer header =
+                ByteBuffer.wrap(rig.state.values().get("indexes/others").bytes().clone());
+        header.putLong(Long.BYTES, Capacity.MAX_FIELDS - 1);
+        rig.commit(new Command.Put(Map.of(), Map.of("indexes/others", header.array()), List.of()));
+        rig.nodes.get("indexer-1").pause();
+        rig.append(Write.upsert("shop", "a", "{\"n\":1}"));
+
+        String field = "{\"properties\":{\"f\":{\"type\":\"long\"}}}";
+        var declared = index.equals("new")
+                ? rig.indexes.create(index, ("{\"mappings\":" + field + "}").getBytes(StandardCharsets.UTF_8))
+                : rig.indexes.extend(index, field.getBytes(StandardCharsets.UTF_8));
+        rig.world.runFor(Duration.ofSeconds(2));
+        rig.nodes.get("indexer-1").resume();
+
+        assertThatThrownBy(() -> rig.await(declared)).hasMessageContaining("400000");
+        assertThat(rig.document("shop", "a")).isNotNull();
     }
 
     private static int rejected(Rig rig) {

@@ -40,6 +40,11 @@ public record Capacity(int indexes, long fields) {
                         && Names.generationOf(scope) < Names.of(state, name).generation());
     }
 
+    /** Whether indexes that grow at the same time may want the same room. */
+    public boolean isScarce() {
+        return fields > MAX_FIELDS / 2;
+    }
+
     public boolean lacks(Shortages.Kind kind) {
         return switch (kind) {
             case INDEXES -> indexes >= MAX_INDEXES;

@@ -205,7 +205,7 @@ public final class Growth {
         if (newWeight > 0) {
             writes.put(Mappings.TURN, new byte[0]);
             // Far from the limit, indexes grow side by side.
-            if (after().fields() > Capacity.MAX_FIELDS / 2) {
+            if (after().isScarce()) {
                 expected.put(Mappings.TURN, state.versionOf(Mappings.TURN));
             }
         }

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.documents.mapping.Capacity;
 import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Growth;
@@ -148,7 +149,8 @@ public final class IndexClient {
         return access.read(state -> Names.isIndex(state, index) || Names.isAlias(state, index))
                 .thenCompose(taken -> taken ? Done.now() : documents.awaitIndexes())
                 .thenCompose(applied -> access.read(declare))
-                .thenCompose(declared -> verified(declared, IndexDefinition.NONE))
+                .thenCompose(declared ->
+                        awaitScarceFields().thenCompose(applied -> verified(declared, IndexDefinition.NONE)))
                 .thenCompose(declared -> changer.change(committer, change -> {
                     change.create(access.mappings, index, declared);
                     targets.forEach((alias, target) -> join(change, alias, target));
@@ -346,19 +348,25 @@ public final class IndexClient {
 
     private CompletableFuture<JsonReply> declare(
             Function<ClusterState, List<Mapping>> indexes, Function<Mapping, Declaration> request) {
-        return new Replanner(access, committer).commit(state -> {
-            Growth growth = new Growth(state);
-            Set<Analysis> untried = new LinkedHashSet<>();
-            for (Mapping mapping : indexes.apply(state)) {
-                Declaration declared = request.apply(mapping);
-                growth.declare(mapping, declared);
-                untried.addAll(declared.analysesBeyond(mapping.definition()));
-            }
-            return documents
-                    .analysis
-                    .verify(List.copyOf(untried), caller.name())
-                    .thenApply(done -> growth.command());
-        });
+        return awaitScarceFields()
+                .thenCompose(applied -> new Replanner(access, committer).commit(state -> {
+                    Growth growth = new Growth(state);
+                    Set<Analysis> untried = new LinkedHashSet<>();
+                    for (Mapping mapping : indexes.apply(state)) {
+                        Declaration declared = request.apply(mapping);
+                        growth.declare(mapping, declared);
+                        untried.addAll(declared.analysesBeyond(mapping.definition()));
+                    }
+                    return documents
+                            .analysis
+                            .verify(List.copyOf(untried), caller.name())
+                            .thenApply(done -> growth.command());
+                }));
+    }
+
+    /** An acknowledged write to any index may need the last of the cluster's fields. */
+    private CompletableFuture<Done> awaitScarceFields() {
+        return Capacity.of(access.metadata.state()).isScarce() ? documents.awaitApplied() : Done.now();
     }
 
     /** An acknowledged write may be about to make or widen one of these fields. */
