@@ -14,4 +14,4 @@
 
 **Wrong guess.** That `Check.NONE` with a scope would do. It changes versions and remembered deletions, and keeps rejections off the record.
 
-**Left.** New fields are declared by name, just after a check of it. A successor that takes the name between the two gets those fields, but no documents. That is [wrong-854](wrong-854.md).
+**What that left.** New fields were declared by name, so a successor could get them. That was [wrong-854](wrong-854.md), which is fixed.

@@ -331,6 +331,11 @@ public final class IndexClient {
 
     /** {@code PUT /INDEX/_mapping}. It adds fields, and refuses to change one. */
     public CompletableFuture<JsonReply> extend(String name, byte[] request) {
+        return extend(name, request, null);
+    }
+
+    /** @param generation as {@link #mappingForWrites} has shown it. Any other index of that name then counts as missing */
+    public CompletableFuture<JsonReply> extend(String name, byte[] request, @Nullable String generation) {
         return access.begin().thenCompose(ready -> {
             JsonNode json = Json.read(request);
             // What earlier writes make of their new fields must not depend on rules that came after them.
@@ -341,9 +346,17 @@ public final class IndexClient {
             return access.read(state -> state)
                     .thenCompose(state -> awaitFields(state, Names.onlyIndex(state, name), paths))
                     .thenCompose(applied -> declare(
-                            state -> List.of(access.mappings.resolve(state, name)),
+                            state -> List.of(resolve(state, name, generation)),
                             mapping -> Declaration.ofMappings(mapping, json)));
         });
+    }
+
+    private Mapping resolve(ClusterState state, String name, @Nullable String generation) {
+        Mapping mapping = access.mappings.resolve(state, name);
+        if (generation != null && !generation.startsWith(mapping.index() + "/")) {
+            throw Names.noSuchIndex(name);
+        }
+        return mapping;
     }
 
     private CompletableFuture<JsonReply> declare(

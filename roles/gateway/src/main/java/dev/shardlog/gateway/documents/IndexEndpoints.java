@@ -153,8 +153,9 @@ public final class IndexEndpoints {
                 "PUT,POST /{index}/_mapping",
                 operators.addition(
                         call -> OrderSubjects.mapping(call, operators.state()),
-                        call -> Replies.of(by.apply(call).extend(call.index(), call.body()))),
-                inertAnd("allow_no_indices"));
+                        call -> Replies.of(by.apply(call)
+                                .extend(call.index(), call.body(), call.query().get("generation")))),
+                inertAnd("allow_no_indices", "generation"));
         routes.addWithBody(
                 OPERATE,
                 "POST /_aliases",

@@ -212,8 +212,17 @@ final class IndexMapping {
                 .filter(field -> !field.getValue().dynamicNumber())
                 .map(Map.Entry::getKey)
                 .toList();
-        if (!extend(declared, fields) && extend(List.of(), fields)) {
+        if (extend(declared, fields)) {
+            return;
+        }
+        if (extend(List.of(), fields)) {
             declared.forEach(each -> extend(List.of(each), fields));
+        }
+        // An alias may lead to another index by now, which gets the rows.
+        String tried = generation();
+        fields();
+        if (!generation().equals(tried)) {
+            declare(fields);
         }
     }
 
@@ -225,7 +234,8 @@ final class IndexMapping {
             }
         }
         return put(
-                pathToExtend + "/_mapping",
+                pathToExtend + "/_mapping"
+                        + (generation().isEmpty() ? "" : "?generation=" + HttpApi.escape(generation())),
                 MappingJson.render(new Mapping("", 0, withParents, mapping().definition()))
                         .retain("properties")
                         .toString());

@@ -4,7 +4,6 @@ import static dev.shardlog.client.api.HttpApi.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
@@ -16,7 +15,6 @@ import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -207,7 +205,6 @@ class ResumedLoadTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-854", failsWith = "the successor's mapping")
     void aLoadGivesItsIndexsSuccessorNoFields() throws Exception {
         onCluster(client -> {
             HttpApi api = client.http();
@@ -226,7 +223,8 @@ class ResumedLoadTest {
                     return Set.of(Map.entry("colour", Field.of(FieldType.KEYWORD)));
                 }
             };
-            var _ = catchThrowable(() -> new IndexMapping(api, "shop", Loader.PATIENCE).declare(fields));
+            assertThatThrownBy(() -> new IndexMapping(api, "shop", Loader.PATIENCE).declare(fields))
+                    .hasMessageContaining("deleted or replaced");
 
             assertThat(await(api.call("GET", "/shop/_mapping", "")).toString())
                     .as("the successor's mapping")
