@@ -12,6 +12,6 @@
 
 **Cost.** A role's file or a label under a name that no node uses is not found there.
 
-**Not covered,** by reading. `state/` is the role's: the object store deletes any `*.draft` there, and the search for a label opens every file there. A link under one of the node's names counts as the node's file.
+**Outside the fix,** and no promise covers it. `state/` is the role's: the object store deletes any `*.draft` there, and the search for a label opens every file there. A link under one of the node's names counts as the node's file.
 
 **Rejected.** Keeping a member's file that was set aside and has a successor: a later start could put that old file back.

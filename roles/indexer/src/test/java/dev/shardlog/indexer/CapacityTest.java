@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.feed.MetadataProtocol;
 import dev.shardlog.documents.mapping.Capacity;
+import dev.shardlog.documents.mapping.Creations;
 import dev.shardlog.documents.mapping.Declaration;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.NameChange;
@@ -19,6 +20,7 @@ import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.reads.RejectionFinder;
+import dev.shardlog.runtime.Wire;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -96,7 +98,8 @@ class CapacityTest {
         ByteBuffer header =
                 ByteBuffer.wrap(rig.state.values().get("indexes/others").bytes().clone());
         header.putLong(Long.BYTES, Capacity.MAX_FIELDS - 1);
-        rig.commit(new Command.Put(Map.of(), Map.of("indexes/others", header.array()), List.of()));
+        rig.commit(new Command.Put(
+                Map.of(), Map.of("indexes/others", header.array(), Creations.COMPLETE, Wire.encode(true)), List.of()));
         rig.nodes.get("indexer-1").pause();
         rig.append(Write.upsert("shop", "a", "{\"n\":1}"));
 
