@@ -207,6 +207,36 @@ class PairedFeaturesTest {
     }
 
     @Test
+    void crossFieldsBlendsAllPartsOfASearchAsYouType() {
+        shop("{'s':{'type':'search_as_you_type'},'x':{'type':'text'}}", "{'s':'desktop'}", "{'x':'oak'}");
+        String query = "{'multi_match':{'query':'oak desk','type':'cross_fields','fields':[%s]}}";
+
+        assertThat(found(query.formatted("'*'"))).containsExactlyInAnyOrder("0", "1");
+        // With these names, OpenSearch seeks only shingles, and finds nothing.
+        assertThat(found(query.formatted("'s._2gram','x'"))).containsExactly("1");
+    }
+
+    @Test
+    void aSearchAsYouTypeIsHighlightedOnlyByName() {
+        shop("{'s':{'type':'search_as_you_type'},'x':{'type':'text'}}", "{'s':'red oak door','x':'oak'}");
+        String request = "{'query':{'multi_match':{'query':'red oak door'}},'highlight':{'fields':{'%s':{}}}}";
+        String marked = "/hits/hits/0/highlight";
+
+        assertThat(search(request.formatted("*")).at(marked).propertyNames()).containsExactly("x");
+        assertThat(search(request.formatted("s")).at(marked).propertyNames()).containsExactly("s");
+    }
+
+    @Test
+    void anAnalysedPrefixFindsNothingInABoolean() {
+        shop("{'b':{'type':'boolean'},'k':{'type':'keyword','index':false}}", "{'b':true}", "{'k':'tray'}");
+        String query = "{'simple_query_string':{'query':'tr*','analyze_wildcard':true,'fields':[%s]}}";
+
+        assertThat(found(query.formatted("'b'"))).isEmpty();
+        // OpenSearch misses a keyword that is not indexed.
+        assertThat(found(query.formatted("'b','k'"))).containsExactly("1");
+    }
+
+    @Test
     void explainChangesNoHits() {
         shop("{'sold':{'type':'long'}}", "{'sold':1}", "{'sold':4}", "{'sold':9}");
 

@@ -96,7 +96,7 @@ public record Highlight(
                 Marking marking = markingOf(options);
                 for (String path : parser.pathsOf(listed.getKey())) {
                     Field field = parser.mapping().searchable(path);
-                    if (field != null && (field.type() == FieldType.TEXT || field.type() == FieldType.KEYWORD)) {
+                    if (field != null && isMarked(field, path.equals(listed.getKey()))) {
                         byPath.put(
                                 path,
                                 new Highlight(
@@ -129,6 +129,12 @@ public record Highlight(
                     + " bytes, counted once for each field with a [highlight_query]");
         }
         return List.copyOf(byPath.values());
+    }
+
+    /** As in OpenSearch, a pattern stands for no part of a {@code search_as_you_type}. */
+    private static boolean isMarked(Field field, boolean named) {
+        return (field.type() == FieldType.TEXT || field.type() == FieldType.KEYWORD)
+                && (named || field.options().values().shingles() == null);
     }
 
     private static Cutting cuttingOf(JsonNode options) {

@@ -1,13 +1,16 @@
 package dev.shardlog.query.queries;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Shingles;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +27,6 @@ final class MultiMatchParser {
         PHRASE_PREFIX,
         BOOL_PREFIX
     }
-
-    /** As in OpenSearch, fields are blended only if their analysers have the same name too. */
-    private record Blend(String analyzer, Analysis analysis) {}
 
     private final FieldQueries fields;
 
@@ -46,7 +46,8 @@ final class MultiMatchParser {
         float tieBreaker =
                 DisMax.parseTieBreaker(options, type == Type.MOST_FIELDS || type == Type.BOOL_PREFIX ? 1 : 0);
         List<Query> any = new ArrayList<>();
-        Map<Blend, List<Match.Weighted>> blended = new LinkedHashMap<>();
+        // As in OpenSearch, fields are blended only if their analysers have the same name.
+        Map<String, List<Match.Weighted>> blended = new LinkedHashMap<>();
         boosts(patterns).forEach((path, boost) -> {
             Field field = path.equals("_id") ? null : fields.leaf(path);
             if (type == Type.CROSS_FIELDS
@@ -54,8 +55,7 @@ final class MultiMatchParser {
                     && (field.type() == FieldType.TEXT || match.cutsValuesOf(field))) {
                 String analyzer = requireNonNullElse(
                         match.analyzer(), fields.mapping().analyses().searchNameOf(field));
-                blended.computeIfAbsent(
-                                new Blend(analyzer, match.analysisOf(fields, field)), first -> new ArrayList<>())
+                blended.computeIfAbsent(analyzer, first -> new ArrayList<>())
                         .add(new Match.Weighted(
                                 path,
                                 boost,
@@ -70,13 +70,22 @@ final class MultiMatchParser {
                 any.add(new Boost(one, boost));
             }
         });
-        blended.forEach((blend, group) -> any.add(
-                group.size() > 1
-                        ? Match.of(group, tieBreaker, blend.analysis(), match)
-                        : new Boost(
-                                Match.on(fields, group.getFirst().path(), match),
-                                group.getFirst().boost())));
+        blended.values().forEach(group -> any.add(blend(group, tieBreaker, match)));
         return new DisMax(any, tieBreaker);
+    }
+
+    /** The field with the shortest shingles cuts the text for all. In OpenSearch, the hashes of their names pick one. */
+    private Query blend(List<Match.Weighted> group, float tieBreaker, MatchOptions match) {
+        Match.Weighted cutting = Collections.min(group, Comparator.comparingInt(each -> wordsPerTerm(each.path())));
+        return group.size() > 1
+                ? Match.of(
+                        group, tieBreaker, match.analysisOf(fields, requireNonNull(fields.leaf(cutting.path()))), match)
+                : new Boost(Match.on(fields, cutting.path(), match), cutting.boost());
+    }
+
+    private int wordsPerTerm(String path) {
+        Shingles shingles = fields.shinglesOf(path);
+        return shingles == null || shingles.role() == Shingles.Role.WORDS ? 1 : shingles.words();
     }
 
     /** The fields that a list stands for, with their boosts. */
