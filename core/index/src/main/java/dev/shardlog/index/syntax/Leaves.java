@@ -124,7 +124,10 @@ final class Leaves {
         boolean analysed = Json.flag(options, "analyze_wildcard", false);
         DisMax inAll = anyOf(field, path -> {
             Field known = parser.mapping().searchable(path);
-            if (simple && analysed && known != null && (known.type().isNumeric() || known.type() == FieldType.BOOLEAN)) {
+            if (simple
+                    && analysed
+                    && known != null
+                    && (known.type().isNumeric() || known.type() == FieldType.BOOLEAN)) {
                 return new MatchNone();
             }
             Analysis analysis = analysed ? analysisOf(path) : null;
