@@ -95,3 +95,22 @@ Sending searches to the lagging copy was not tried, since its answers can be min
 - Since `4ecfcb9f` the Java client has a budget for repeating refused reads. It used to try three nodes for each.
 - Since `76682c3c` an overloaded gateway refuses after 20 ms of a turn, not 50.
 - Replicas [analyse each document twice](../counting-analysis.md), so they may fall behind, and pace the feeds, before the first switch.
+
+## The search workers, timed
+
+`storefront-half.json` ran three times on 32 quiet cores, in this order: `2984f420`, `a982716c`, and `a982716c` with `SHARDLOG_INDEXER_OPTS=-XX:ActiveProcessorCount=32`, which undoes what `89de050a` did to a local cluster's workers.
+The host took CPU from the first of the new runs. The generator ran late in those, and in all of the old ones. Every switch finished.
+
+| | `2984f420` | `a982716c` | With workers for all cores |
+|---|---|---|---|
+| Failed queries, % | 0.1, 2.1, 3.0 | 25.6, 3.8, 3.1 | 14.0, 1.8, 0.9 |
+| Worst shard's p99 to objects, s | 3.4, 1.6, 0.5 | 35.7, 10.5, 3.3 | 56.5, 12.3, 0.8 |
+| The same, back, s | Not measured, 22.9, 16.4 | Not measured, 1.6, 2.0 | 37.3, 12.2, 0.5 |
+| All writes' p99, s | 9.1, 13.5, 12.8 | 20.8, 6.8, 1.9 | 42.6, 8.7, 1.5 |
+| Tills' p99, s | | 3.7, 3.1, 1.1 | 2.7, 0.7, 1.0 |
+| Feeds' p99, s | | 21.8, 7.0, 2.1 | 43.5, 9.0, 1.6 |
+| Slowest answer, s | | 2.8, 2.2, 1.9 | 2.9, 1.8, 2.0 |
+| Attempts for a write | 1.13, 1.91, 1.84 | 1.03, 1.05, 1.01 | 1.06, 1.01, 1.00 |
+
+More workers halved the failed queries in each pair, so that commit is a likely cause of those. The waits got no better, and that commit had ended [pauses in an overload of searches](../search-window.md), which were not timed again. So it stays.
+The nodes also need 12% more CPU than those of 0.5.0 at half this load, which probably starts the overload sooner.
