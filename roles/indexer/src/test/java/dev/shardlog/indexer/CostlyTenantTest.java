@@ -216,7 +216,6 @@ class CostlyTenantTest {
     }
 
     @Test
-    @KnownBug(id = "hang-711", failsWith = "have not been forgotten yet")
     void soDoesAListOfRejectionsAfterADeletion() {
         assertPassesTheBacklog(rig -> {
             rig.commit(Creations.complete(rig.state));
@@ -225,6 +224,32 @@ class CostlyTenantTest {
                     .thenCompose(deleted -> rig.indexes.create("orders", "{}".getBytes(UTF_8)))
                     .thenCompose(created -> rig.client.rejections().page("orders", Cursor.FIRST, 10, ""));
         });
+    }
+
+    @Test
+    void thatListHasOnlyTheRejectionsOfTheNewIndex() {
+        Shops shops = new Shops(new Rig(1, 1, 1, 1, 1), CLASSIC, TEXT);
+        Rig rig = shops.rig;
+        rig.appendAll(List.of(Write.set("orders", "on-record", "{}")));
+        assertRejected(rig, "on-record");
+        logBacklog(shops);
+        rig.appendAll(List.of(Write.set("orders", "early", "{}")));
+        assertRejected(rig, "on-record", "early");
+        rig.commit(Creations.complete(rig.state));
+        rig.world.await(rig.indexes.delete("orders", true));
+        rig.world.await(rig.indexes.create("orders", "{}".getBytes(UTF_8)));
+        rig.appendAll(List.of(Write.set("orders", "new", "{}")));
+
+        assertRejected(rig, "new");
+        assertThat(countNow(rig, "shop", "{}")).isLessThan(1000);
+        assertThat(shops.documents()).isEqualTo(2000);
+        assertRejected(rig, "new");
+    }
+
+    private static void assertRejected(Rig rig, String... ids) {
+        var page = rig.await(rig.client.rejections().page("orders", Cursor.FIRST, 10, ""));
+        assertThat(page.get("rejections").findValuesAsString("id")).containsExactly(ids);
+        assertThat(page.get("total").intValue()).isEqualTo(ids.length);
     }
 
     @Test

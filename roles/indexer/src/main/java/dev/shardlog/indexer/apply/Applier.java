@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -456,6 +457,11 @@ public final class Applier {
     /** In order, the rejections of such indexes that are not on record yet. They lie beyond those that are. */
     public List<Rejection> earlyRejections(int slot, Predicate<String> names) {
         return overtaking.rejections(slot, names);
+    }
+
+    /** The names whose rejections on record are those of a deleted index, and are forgotten only in its drop's turn. */
+    public Set<String> earlyDrops(int slot) {
+        return overtaking.drops(slot);
     }
 
     public DoubtLog doubts(int slot) throws IOException {

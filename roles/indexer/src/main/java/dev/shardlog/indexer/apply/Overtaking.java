@@ -9,13 +9,13 @@ import dev.shardlog.documents.writes.Rejection;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -124,9 +124,6 @@ final class Overtaking {
         if (stretch == null) {
             return List.of();
         }
-        if (stretch.drops.keySet().stream().anyMatch(names)) {
-            throw Failure.retryable("the rejections of a deleted index have not been forgotten yet");
-        }
         long below = stretch.indexes.entrySet().stream()
                 .filter(index -> names.test(index.getKey()))
                 .mapToLong(index -> index.getValue().first)
@@ -136,7 +133,14 @@ final class Overtaking {
                 .map(each -> new Rejection(
                         each.shard(), each.position(), Names.nameOf(each.index()), each.id(), each.reason()))
                 .filter(each -> each.position() < below && names.test(each.index()))
+                .filter(each -> each.position() > stretch.drops.getOrDefault(each.index(), -1L))
                 .toList();
+    }
+
+    /** The names whose drop came early, and has not had its turn. */
+    Set<String> drops(int slot) {
+        Stretch stretch = stretches.get(slot);
+        return stretch == null ? Set.of() : Set.copyOf(stretch.drops.keySet());
     }
 
     /**

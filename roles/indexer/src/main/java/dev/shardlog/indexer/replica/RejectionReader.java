@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -75,9 +76,10 @@ public final class RejectionReader {
             long[] counts = new long[floors.length];
             for (int slot = 0; slot < counts.length; slot++) {
                 long head = state.shard(partition.shards().get(slot)).chain().head();
+                boolean all = indexes.equals(ALL) && applier.earlyDrops(slot).isEmpty();
                 counts[slot] = kind == RejectionMessages.Kind.DOUBTS
                         ? applier.doubts(slot).list(anyOf(indexes)).size()
-                        : applier.rejections(slot, head).count(head, indexes.equals(ALL) ? null : anyOf(indexes))
+                        : applier.rejections(slot, head).count(head, all ? null : undropped(slot, indexes))
                                 + applier.earlyRejections(slot, anyOf(indexes)).size();
             }
             return new RejectionMessages.Counts(counts);
@@ -106,7 +108,10 @@ public final class RejectionReader {
         Predicate<String> names = anyOf(request.indexes());
         // The id of a write in a gap is lost with it.
         return Stream.concat(
-                        applier.rejections(slot, head).list(from, names, request.limit()).stream(),
+                        applier
+                                .rejections(slot, head)
+                                .list(from, undropped(slot, request.indexes()), request.limit())
+                                .stream(),
                         applier.earlyRejections(slot, names).stream().filter(each -> each.position() >= from))
                 .limit(request.limit())
                 .map(each -> each.id() == null && chain.gapAt(each.position()) != null ? withId(each, "") : each)
@@ -151,6 +156,11 @@ public final class RejectionReader {
             throw Failure.retryable("the log does not show them yet");
         }
         return place;
+    }
+
+    private Predicate<String> undropped(int slot, List<String> patterns) {
+        Set<String> dropped = applier.earlyDrops(slot);
+        return anyOf(patterns).and(index -> !dropped.contains(index));
     }
 
     private static Predicate<String> anyOf(List<String> patterns) {
