@@ -49,6 +49,24 @@ class RejectionsTest {
     }
 
     @Test
+    void aDeletionForgetsOrphanedAndFlawedWritesUnderANameThatWasDeletedBefore() {
+        Rig rig = new Rig(1, 1, 1).startAll();
+        // With no snapshot the log is not cleaned up.
+        rig.bucket.refuse(call -> true);
+        for (int generation = 0; generation < 3; generation++) {
+            rig.append(Write.upsert("shop", "a", "{}"));
+            rig.append(Write.upsert("shop", "b", "{}").orphaned());
+            rig.append(Write.upsert("shop", "c".repeat(513), "{}"));
+            assertThat(page(rig, "shop", Cursor.FIRST).get("total").intValue()).isEqualTo(2);
+
+            rig.await(rig.indexes.delete("shop", false));
+            assertThat(page(rig, "*", Cursor.FIRST).get("total").intValue())
+                    .as("what is left of generation %d", generation)
+                    .isZero();
+        }
+    }
+
+    @Test
     void pagesGiveEveryRejectionOnceWithItsId() {
         Rig rig = new Rig(1, 3, 1).startAll();
         // With no snapshot the log is not cleaned up.

@@ -195,19 +195,26 @@ public final class Effects {
             try {
                 turn = Turn.of(record);
             } catch (Failure malformed) {
-                return noted(new Turn(record, null), record.write().index(), rejected(malformed), later);
+                return noted(new Turn(record, null), scopeOfFlawed(record), rejected(malformed), later);
             }
             String scope = notes.scopeOf(record.write().index());
             String flaw = Flaws.of(record.write(), scope != null);
             if (scope == null || flaw != null) {
                 return noted(
                         turn,
-                        record.write().index(),
+                        scopeOfFlawed(record),
                         Outcome.refused(Outcome.Kind.REJECTED, String.valueOf(flaw)),
                         later);
             }
             Outcome outcome = decide(turn, scope);
             return outcome == null ? null : noted(turn, scope, outcome, later);
+        }
+
+        /** The scope whose drop forgets such a write's rejection. Earlier rules had the name's first, and replicas must agree. */
+        private String scopeOfFlawed(LogRecord record) throws IOException {
+            String name = record.write().index();
+            String scope = record.rules() >= LogRecord.FIFTH_RULES ? notes.scopeOf(name) : null;
+            return scope == null ? name : scope;
         }
 
         /** Whether the next write is to a deleted index whose mapping has gone, so that what it once did cannot be told. */
