@@ -21,4 +21,4 @@ The journal gave a spare its new name, and later opened that name and overwrote 
 **Cost.** Every rewrite reads its output once more, which was estimated at half the cost of a merge, and not measured. A deletion reads one page first.
 
 **Left.** A swap in the instant between the check and the deletion. A disk that gives back a write from its own cache, and loses it later, is damage like any other.
-No test forces that swap, and no later fix is known to end it.
+That swap is [loss-935](loss-935.md).

@@ -13,4 +13,4 @@
 **Cost.** In a shard that has had such ids, a new made-up one gets 410 and not 400. The format is unchanged.
 
 **Left.** Ids that release 0.3.0 dropped left no trace, and still get 400.
-Nothing is left to tell them from new ids, so no fix is possible. No test shows it.
+That is [loss-936](loss-936.md).

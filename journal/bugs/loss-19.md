@@ -15,4 +15,4 @@ Addresses may still change.
 **Cost.** The inventory has a new version.
 
 **Left.** A disk of 0.3.0, or one whose root is lost, takes the list on which its peers agree.
-That takes an operator who changes every store's list at once. No test shows it.
+That is [loss-937](loss-937.md).

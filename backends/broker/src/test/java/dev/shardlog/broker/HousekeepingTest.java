@@ -3,9 +3,11 @@ package dev.shardlog.broker;
 import static dev.shardlog.broker.Scene.SEGMENT;
 import static dev.shardlog.broker.store.StorageTuning.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.shardlog.broker.store.StorageTuning;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.TestAppender;
@@ -75,6 +77,26 @@ class HousekeepingTest {
         }
 
         scene.runMillis(15_000);
+        scene.assertHolds("A", kept, 1);
+    }
+
+    @Test
+    @KnownBug(id = "loss-935", failsWith = "the search for the block on the disk")
+    void aFileThatTakesASparesNameBetweenItsCheckAndItsDeletionIsKept() {
+        TestAppender kept = scene.written(SEGMENT, 1, SMALL.fileBytes());
+        scene.registry.end(SEGMENT, 1);
+        scene.runMillis(8000);
+        String spare = makeSpare();
+        loseTheOthers();
+        disk.setCapacity(0);
+        scene.runMillis(600);
+        scene.registry.trim(DOOMED);
+        disk.swapBeforeDeleting(spare, fileOf(kept));
+        scene.runMillis(15_000);
+
+        assertThatCode(() -> fileOf(kept))
+                .as("the search for the block on the disk")
+                .doesNotThrowAnyException();
         scene.assertHolds("A", kept, 1);
     }
 

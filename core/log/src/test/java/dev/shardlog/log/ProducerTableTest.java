@@ -10,6 +10,7 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.World;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -258,6 +259,18 @@ class ProducerTableTest {
         assertThat(offer(entry(new ProducerId(Long.MAX_VALUE - 10, 10), 2, 0)))
                 .isEqualTo(new ProducerTable.Refused(Verdict.DATED_AHEAD));
         assertThat(offer(entry(new ProducerId(nowMicros, 1), 1, 0))).isEqualTo(FRESH);
+    }
+
+    /** Release 0.2.0 logged the entry at position 0, and the checkpoint of 0.3.0 after it has no producer. */
+    @Test
+    @KnownBug(id = "loss-936", failsWith = "DATED_AHEAD")
+    void aResendOfAMadeUpProducerThatWasDroppedWithoutATraceIsNotCalledUnlogged() {
+        long layoutWithoutTimes = -2;
+        next = 1;
+        ByteBuffer swept = ByteBuffer.wrap(table.checkpoint(next)).putLong(Long.BYTES, layoutWithoutTimes);
+        table = ProducerTable.restore(TUNING, swept, nowMicros);
+
+        assertThat(offer(entry(new ProducerId(Long.MAX_VALUE - 10, 10), 1, 0))).isEqualTo(EXPIRED);
     }
 
     @Test

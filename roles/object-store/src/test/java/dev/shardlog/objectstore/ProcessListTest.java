@@ -3,6 +3,7 @@ package dev.shardlog.objectstore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,23 @@ class ProcessListTest {
         SimStore store = new SimStore(1, 5);
         store.settle();
         assertThatThrownBy(() -> store.restart(1, store.disk(0).copy())).hasMessageContaining("process 2 of 5");
+    }
+
+    @Test
+    @KnownBug(id = "loss-937", failsWith = "the get of an acknowledged put")
+    void aDiskWithoutItsRootDoesNotServeUnderAListOfItselfAlone() {
+        SimStore store = new SimStore(1, 3);
+        store.world.await(store.put(0, "old", 10));
+        store.settle();
+        store.hosts[0].kill();
+        store.world.await(store.put(1, "a", 10));
+        store.disk(0).loseFile(InventoryFiles.ROOT);
+        store.restart(0, store.disk(0), 1);
+        store.world.runFor(Duration.ofSeconds(10));
+
+        String answer = store.world.await(
+                store.get(0, "a").handle((found, error) -> error == null ? found.toString() : "refused"));
+        assertThat(answer).as("the get of an acknowledged put").isIn("refused", "Optional[10]");
     }
 
     @Test

@@ -85,6 +85,7 @@ public final class SimDisk implements Disk {
     private final RandomGenerator random;
     private NavigableMap<String, Contents> files = new TreeMap<>();
     private NavigableMap<String, Contents> syncedFolder = new TreeMap<>();
+    private final Map<String, String> swapsBeforeDeletion = new TreeMap<>();
     private long capacity = Long.MAX_VALUE;
     private long maxDelayNs = 1_000_000;
     private int changesUntilPowerLoss = -1;
@@ -162,6 +163,11 @@ public final class SimDisk implements Disk {
         syncedFolder.putAll(swapped);
     }
 
+    /** The two swap just before the first name is deleted. */
+    public void swapBeforeDeleting(String name, String other) {
+        swapsBeforeDeletion.put(name, other);
+    }
+
     /** A file's bytes, unreadable ones too. It does not count as a read. */
     public byte[] peek(String name) {
         return Arrays.copyOf(contents(name).seen, contents(name).size);
@@ -234,6 +240,10 @@ public final class SimDisk implements Disk {
     @Override
     public void delete(String name) {
         change();
+        String other = swapsBeforeDeletion.remove(name);
+        if (other != null) {
+            swapFiles(name, other);
+        }
         files.remove(name);
     }
 
