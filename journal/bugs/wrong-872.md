@@ -12,6 +12,17 @@
 |---|---|
 | Confirm the metadata after a delete that found nothing | A gateway that is cut off cannot. It would have to give 500 for every such delete, in existing indexes too |
 | Let the replica say that it has no such index | One that lags says the same of a new index, so outcomes would differ between replicas |
-| Return the shard's generation of the name with each outcome | It should work. It changes what replicas keep for every write, and there was no time to test that |
+| Return the shard's generation of the name with each outcome | It was first thought to work. But a later generation does not say whether the name has an index again, so it would call a re-created index missing |
 
-**Test.** `NameChangesTest.aDeleteAtAGatewayThatMissedTheIndexsDeletionSaysThatTheIndexIsGone`, which is expected to fail.
+**A failed attempt,** built and run in simulation. After a delete that found nothing, the gateway asked a replica for up to 200 ms whether the index is missing (`FindMissing`).
+A replica whose copy lacked the name confirmed that with the metadata. The test below passed, and a re-created index was not called missing.
+
+It was not kept, because it delays writes while the metadata is away, even in an index that exists. By reading, the wrong 404 also stays whenever the replica cannot confirm in time.
+
+| A delete of an absent document, in simulated time with one seed | Without the attempt | With it |
+|---|---|---|
+| In a healthy cluster | 3 ms | 5 ms |
+| Just after the metadata fell silent, in a new index that the indexers have not heard of | 24 ms | 224 ms |
+| Just after it fell silent, in a deleted index | 49 ms | 250 ms |
+
+**Test.** `NameChangesTest.aDeleteAtAGatewayThatMissedTheIndexsDeletionSaysThatTheIndexIsGone`, which is expected to fail. Beside it, `aDeleteAtAGatewayThatAlsoMissedTheIndexsReturnSaysThatTheDocumentIsMissing` passes, and any fix has to keep it so.

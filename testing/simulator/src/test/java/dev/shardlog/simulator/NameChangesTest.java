@@ -479,6 +479,18 @@ class NameChangesTest {
                 .isEqualTo("index_not_found_exception");
     }
 
+    @Test
+    void aDeleteAtAGatewayThatAlsoMissedTheIndexsReturnSaysThatTheDocumentIsMissing() {
+        world.runFor(MOMENT);
+        Wires.Rule deaf = holdMetadataFrom("indexer-1");
+        assertThat(world.await(send(GATEWAY, "DELETE /blue")).status()).isEqualTo(200);
+        assertThat(world.await(send(GATEWAY, "PUT /blue")).status()).isEqualTo(200);
+        Http.Answer answer = world.await(send("indexer-1", "DELETE /blue/_doc/1"));
+        deaf.lift();
+
+        assertThat(answer.json().path("result").asString("")).isEqualTo("not_found");
+    }
+
     /** Release 0.2.0 logged the same claim for a request through an alias as for one to its index. */
     @Test
     void aKeyThatWasClaimedUnderTheIndexsNameIsResentThroughItsAlias() {
