@@ -143,7 +143,6 @@ class SnapshotsTest {
     }
 
     @Test
-    @KnownBug(id = "loss-859", failsWith = "the snapshot with another's manifest")
     void anEarlierManifestThatNamesNoKeyCountsAsDamage() {
         Rig rig = started(1, 1);
         Partition partition = rig.state.layout().partitions().getFirst();

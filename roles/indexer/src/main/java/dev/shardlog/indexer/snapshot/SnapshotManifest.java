@@ -44,6 +44,18 @@ public record SnapshotManifest(List<Entry> files, @Nullable String key) {
         return upload + "/" + number;
     }
 
+    public static String keyOf(String upload) {
+        return upload + "/manifest";
+    }
+
+    /** One that names no key is known by its files: each upload holds at least its own checkpoint. */
+    boolean belongsAt(String place) {
+        return key != null
+                ? key.equals(place)
+                : files.stream()
+                        .anyMatch(entry -> keyOf(entry.upload()).equals(place));
+    }
+
     public Set<String> packKeys() {
         Set<String> keys = new HashSet<>();
         for (Entry entry : files) {

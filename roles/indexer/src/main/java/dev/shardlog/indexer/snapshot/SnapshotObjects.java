@@ -73,7 +73,7 @@ public final class SnapshotObjects {
     private CompletableFuture<SnapshotManifest> readManifest(String key) {
         return get(key).thenApply(SnapshotManifest::decode).thenApply(manifest -> {
             // A sweep that went by another's manifest would delete this one's packs.
-            if ((manifest.key() != null && !manifest.key().equals(key))
+            if (!manifest.belongsAt(key)
                     || manifest.files().stream()
                             .anyMatch(entry -> !entry.upload().startsWith(prefix))) {
                 throw Snapshot.unusable(key + " is the manifest of another snapshot");

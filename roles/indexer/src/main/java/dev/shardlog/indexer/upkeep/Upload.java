@@ -72,7 +72,7 @@ final class Upload {
     }
 
     String manifestKey() {
-        return name + "/manifest";
+        return SnapshotManifest.keyOf(name);
     }
 
     long totalBytes() {
