@@ -6,6 +6,7 @@
 
 **Cause.** Without a horizon, `AntiEntropy.mayHideAnObject` cannot tell the file from a deleted object's.
 
-**No fix was built.** Waiting then would stop stores that have lost nothing.
+**An attempt, not landed.** `mayHideAnObject` also waited if any store still had a horizon (`|| reach > 0`). This bug's test then passed, with all of `LastCopyTest` and `StorageFaultsTest`. `ChaosTest` was not run.
+But the horizon that is left may be an old disk's, and a damaged file of an object that was deleted since would then stop stores that have lost nothing. That is reasoned, not shown. So the attempt has not failed: there was no time to show that it is safe.
 
 **Test.** `LastCopyTest.aNewObjectWithNoSoundHeaderIsNotTakenForAbsentBesideAnOldDiskAndALostRoot` is expected to fail.

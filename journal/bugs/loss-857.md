@@ -6,6 +6,8 @@
 
 **Cause.** A claim of 0.5.0 names no token.
 
-**No fix was built.** Nothing tells whose resend it is, and the other guess doubles a write.
+**No fix can give both tokens the right answer.** Take two histories: 0.5.0 logged the request for token A, or for token B. Its claim hashes only the key and the actions, so both leave the same log. Now B sends the request.
+In the first it must be logged, and in the second it must not. Letting only the first token join would pass the test, and double a write whenever the owner comes second.
+Refusing both as of unknown outcome loses nothing, but fails every ordinary resend across the upgrade. Nothing was built.
 
 **Test.** `TenantsTest.twoTokensDoNotBothJoinAClaimWithoutAScope` is expected to fail.
