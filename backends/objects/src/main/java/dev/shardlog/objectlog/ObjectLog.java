@@ -84,6 +84,7 @@ public final class ObjectLog {
 
     private UploadIntake intake;
     private @Nullable SparePacker packer;
+    private CompletableFuture<Done> expiryRecorded = Done.now();
 
     /** The bucket must be this backend's alone. */
     public ObjectLog(
@@ -118,6 +119,7 @@ public final class ObjectLog {
         presence.report(Condition.READY);
         loop.every(TICK, () -> {
             intake().tidy();
+            recordExpiry(bucket);
             if (packer != null) {
                 packer.tick();
             }
@@ -147,6 +149,14 @@ public final class ObjectLog {
         Optional<String> harm =
                 bucket.expiryProblem().or(() -> bucket.fault().isEmpty() ? losses.summary() : Optional.empty());
         return new Fitness.Opinion(bucket.fault().orElse(null), harm.orElse(null));
+    }
+
+    /** Keeps shards from falling back here. A service whose checks have yet to pass may not have met the rule. */
+    private void recordExpiry(Bucket bucket) {
+        boolean expires = bucket.expiry().isPresent();
+        if (expiryRecorded.isDone() && (expires || bucket.fault().isEmpty())) {
+            expiryRecorded = context.registry().recordExpiry(context.presence().name(), expires);
+        }
     }
 
     private CompletableFuture<Spared> keepSpare(KeepSpare request) {

@@ -88,6 +88,11 @@ public interface Registry {
         return Done.now();
     }
 
+    /** Records whether a server's storage has a rule that will take the log away. It sends nothing if that is on record. */
+    default CompletableFuture<Done> recordExpiry(String server, boolean expires) {
+        return Done.now();
+    }
+
     /** How long an ended segment lives even if no reader needs it. A hint for how to store it, and no promise. */
     Duration retention();
 

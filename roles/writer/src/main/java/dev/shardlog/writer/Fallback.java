@@ -3,7 +3,9 @@ package dev.shardlog.writer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.backends.ExpiringBuckets;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.log.Probe;
@@ -96,6 +98,11 @@ final class Fallback {
         return standingOf(backend) != Standing.SUSPECT && contacts.reaches(backend);
     }
 
+    /** Whether shards may go there without an order. */
+    boolean mayFallBackTo(BackendSpec backend) {
+        return !backend.excluded() && !ExpiringBuckets.includes(metadata.state(), backend.name());
+    }
+
     /** An operator's order overrides the verdict. */
     void ordered(String backend) {
         health.forget(backend);
@@ -117,7 +124,7 @@ final class Fallback {
     /** Whether operators have left shards a trusted backend to fall back to. */
     boolean isAllowed() {
         return metadata.state().backends().values().stream()
-                .anyMatch(spec -> !spec.excluded() && health.trusts(spec.name()));
+                .anyMatch(spec -> mayFallBackTo(spec) && health.trusts(spec.name()));
     }
 
     /** The backends that are not trusted now. */
@@ -151,7 +158,7 @@ final class Fallback {
         return state.shards().stream().anyMatch(shard -> unproven.contains(shard.backend()))
                 || state.backends().values().stream()
                         .filter(spec -> standingOf(spec.name()) != Standing.SUSPECT)
-                        .noneMatch(spec -> !spec.excluded()
+                        .noneMatch(spec -> mayFallBackTo(spec)
                                 || state.shards().stream()
                                         .anyMatch(shard -> shard.target().equals(spec.name())
                                                 || shard.backend().equals(spec.name())));
@@ -274,7 +281,7 @@ final class Fallback {
     private boolean hasRefuge(String from, Standing worst) {
         return metadata.state().backends().values().stream()
                 .anyMatch(other -> !other.name().equals(from)
-                        && !other.excluded()
+                        && mayFallBackTo(other)
                         && standingOf(other.name()).compareTo(worst) <= 0
                         && contacts.reaches(other.name()));
     }

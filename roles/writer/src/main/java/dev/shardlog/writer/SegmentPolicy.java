@@ -137,7 +137,7 @@ final class SegmentPolicy {
                     .or(() -> placeOn(present, shard));
         }
         Stream<String> others = metadata.state().backends().values().stream()
-                .filter(spec -> !spec.excluded())
+                .filter(fallback::mayFallBackTo)
                 .map(BackendSpec::name);
         return Stream.concat(Stream.of(shard.target(), present), others)
                 .filter(backend -> backend.equals(present) || fallback.isWorthTrying(backend))

@@ -156,7 +156,6 @@ final class BrokerRetentionTest {
     }
 
     @Test
-    @KnownBug(id = "loss-855", failsWith = "acknowledged by a bucket that will delete it")
     void noShardFallsBackToABucketWithALifecycleRule() {
         Scene scene = new Scene(1, BROKERS);
         scene.cluster.bucket().setLifecycleRule("rule-id=tidy");
@@ -167,6 +166,23 @@ final class BrokerRetentionTest {
         scene.cluster
                 .names(Role.BROKER)
                 .forEach(broker -> scene.cluster.node(broker).kill());
+        var write = scene.call(0).attempt(Duration.ofSeconds(10));
+        scene.until("the write ends", write::isDone);
+        assertThat(write).as("acknowledged by a bucket that will delete it").isCompletedExceptionally();
+
+        scene.cluster.bucket().setLifecycleRule(null);
+        scene.runMillis(10_000);
+        scene.call(0).await();
+        assertThat(scene.open(0).backend()).isEqualTo(OBJECTS);
+    }
+
+    @Test
+    @KnownBug(id = "loss-855", failsWith = "acknowledged by a bucket that will delete it")
+    void aShardThatWasOrderedToObjectsTakesNoWriteUnderALifecycleRule() {
+        Scene scene = new Scene(1, OBJECTS);
+        scene.cluster.bucket().setLifecycleRule("rule-id=tidy");
+        scene.runMillis(60_000);
+
         var write = scene.call(0).attempt(Duration.ofSeconds(10));
         scene.until("the write ends", write::isDone);
         assertThat(write).as("acknowledged by a bucket that will delete it").isCompletedExceptionally();

@@ -278,6 +278,11 @@ public final class BackendRegistry implements Registry {
     }
 
     @Override
+    public CompletableFuture<Done> recordExpiry(String server, boolean expires) {
+        return ExpiringBuckets.record(metadata, server, expires);
+    }
+
+    @Override
     public Set<Long> pastIncarnations() {
         ClusterState state = metadata.state();
         Set<Long> past = new TreeSet<>();
