@@ -6,6 +6,8 @@
 
 **Cause.** The label changes only once in a run, so the copy has it, and its first upload renews it.
 
-**No fix was built.** A start would have to audit the bucket, and would then refuse one that has merely lost an object.
+**A failed attempt.** Every put of data stored and recorded a new label before it was confirmed, so that no copy with the present label lacks a write. The test below passed. But writes then need the metadata, and three tests of `CheckedBucketTest` failed, such as `twoOnOneBucketDoNotWaitForAbsentMetadata`.
+
+**Not built.** A start could audit the bucket, but would then refuse one that has merely lost an object.
 
 **Test.** `LiveCopyTest.aCopyThatLacksWritesDoesNotDisplaceTheBucket` is expected to fail.

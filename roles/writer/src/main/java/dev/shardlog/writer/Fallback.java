@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.backends.ExpiringBuckets;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Plan;
+import dev.shardlog.cluster.backends.ExpiringBuckets;
 import dev.shardlog.log.Probe;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Backend;

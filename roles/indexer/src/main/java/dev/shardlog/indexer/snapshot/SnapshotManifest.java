@@ -52,8 +52,7 @@ public record SnapshotManifest(List<Entry> files, @Nullable String key) {
     boolean belongsAt(String place) {
         return key != null
                 ? key.equals(place)
-                : files.stream()
-                        .anyMatch(entry -> keyOf(entry.upload()).equals(place));
+                : files.stream().anyMatch(entry -> keyOf(entry.upload()).equals(place));
     }
 
     public Set<String> packKeys() {
