@@ -182,6 +182,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Loosened tests, made strict again](strict-again.md) | What each then showed |
 | [Suspected waits](suspected-waits.md) | Which of them happen |
 | [A check of changed tests](check-of-changed-tests.md) | Which tests were loosened, and why a moved segment's bytes can stay on a broker |
+| [The last check of 0.6.0](last-check.md) | Recorded runs under faults, and which promises they show to hold |
 | [Many changes at once](working-side-by-side.md) | What a shared machine cost |
 
 ## Bugs
