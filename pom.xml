@@ -24,9 +24,9 @@
     <module>core/cluster</module>
     <module>core/archive</module>
     <module>core/reader</module>
-    <module>core/documents</module>
-    <module>core/query</module>
-    <module>core/index</module>
+    <module>search/documents</module>
+    <module>search/query</module>
+    <module>search/index</module>
     <module>client</module>
     <module>backends/broker</module>
     <module>backends/objects</module>

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** One node's view of a metadata store that is just the real state machine, a few milliseconds away. */
-final class FakeMetadata implements Metadata {
+public final class FakeMetadata implements Metadata {
     private static final Duration FEED_PERIOD = Duration.ofMillis(50);
 
     private final Rig rig;
@@ -24,7 +24,7 @@ final class FakeMetadata implements Metadata {
     private final List<Runnable> listeners = new ArrayList<>();
     private ClusterState seen = ClusterState.UNCREATED;
 
-    FakeMetadata(Rig rig, SimNode node) {
+    public FakeMetadata(Rig rig, SimNode node) {
         this.rig = rig;
         this.node = node;
         node.every(FEED_PERIOD, () -> {

@@ -22,13 +22,13 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.NoLockFactory;
 
 /** An indexer's disk, in memory. */
-final class MemoryFolders implements IndexFolders {
-    final Map<Integer, Directory> folders = new TreeMap<>();
+public final class MemoryFolders implements IndexFolders {
+    public final Map<Integer, Directory> folders = new TreeMap<>();
 
     /** The bytes last written under each name, which open readers share. */
-    final Map<String, byte[]> contents = new TreeMap<>();
+    public final Map<String, byte[]> contents = new TreeMap<>();
 
-    long freeBytes = Long.MAX_VALUE;
+    public long freeBytes = Long.MAX_VALUE;
 
     @Override
     public long freeBytes() {
@@ -55,7 +55,7 @@ final class MemoryFolders implements IndexFolders {
     }
 
     /** A copy in which each file is lost, cut short or has a flipped bit with the given chance. */
-    MemoryFolders copy(RandomGenerator random, double damage) {
+    public MemoryFolders copy(RandomGenerator random, double damage) {
         MemoryFolders copy = new MemoryFolders();
         folders.forEach((id, folder) -> {
             try {

@@ -17,20 +17,20 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What writes mean, on a plain map of JSON trees, for one index that has {@link #PROPERTIES}. */
-final class Model {
-    static final String PROPERTIES = """
+public final class Model {
+    public static final String PROPERTIES = """
             {"title": {"type": "text"}, "tags": {"type": "keyword"}, "stock": {"type": "long"},
              "price": {"type": "double"}, "size": {"properties": {"w": {"type": "long"}, "h": {"type": "long"}}}}""";
-    static final List<String> WORDS = List.of("red", "steel", "kettle", "oak", "lamp", "café");
+    public static final List<String> WORDS = List.of("red", "steel", "kettle", "oak", "lamp", "café");
 
-    record Entry(ObjectNode source, long version, long seqNo) {}
+    public record Entry(ObjectNode source, long version, long seqNo) {}
 
-    final Map<String, Entry> documents = new TreeMap<>();
-    final Set<String> everWritten = new TreeSet<>();
-    int failed;
+    public final Map<String, Entry> documents = new TreeMap<>();
+    public final Set<String> everWritten = new TreeSet<>();
+    public int failed;
 
     /** Mostly good writes to a few hot ids, and some of each kind that cannot be applied. */
-    static Write randomWrite(String index, RandomGenerator random, int ids) {
+    public static Write randomWrite(String index, RandomGenerator random, int ids) {
         String id = "sku/" + random.nextInt(1 + random.nextInt(ids));
         Supplier<String> word = () -> WORDS.get(random.nextInt(WORDS.size()));
         int n = random.nextInt(-5, 20);
@@ -98,7 +98,7 @@ final class Model {
         return source;
     }
 
-    void assertHolds(String id, JsonNode got) {
+    public void assertHolds(String id, JsonNode got) {
         Entry expected = documents.get(id);
         assertThat(got.get("found").booleanValue()).as(id).isEqualTo(expected != null);
         if (expected != null) {

@@ -51,66 +51,66 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Real indexers and a real search client in a simulated world, over a log in lists that cleanup trims eagerly. */
-final class Rig {
-    static final JsonMapper JSON = JsonMapper.builder()
+public final class Rig {
+    public static final JsonMapper JSON = JsonMapper.builder()
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .build();
 
-    final World world;
-    final SimBucket bucket;
-    final List<List<LogRecord>> log = new ArrayList<>();
-    final Set<String> cutFromMetadata = new HashSet<>();
+    public final World world;
+    public final SimBucket bucket;
+    public final List<List<LogRecord>> log = new ArrayList<>();
+    public final Set<String> cutFromMetadata = new HashSet<>();
 
     /** These nodes' states stand still, as if their requests had been confirmed before the latest changes. */
-    final Set<String> confirmedEarlier = new HashSet<>();
+    public final Set<String> confirmedEarlier = new HashSet<>();
 
-    final Set<String> cutFromLog = new HashSet<>();
-    final Map<String, Condition> conditions = new TreeMap<>();
-    final SimNode gateway;
-    final Map<String, SimNode> nodes = new TreeMap<>();
-    final Map<String, MemoryFolders> disks = new TreeMap<>();
-    final Map<String, Indexer> indexers = new TreeMap<>();
-    final Map<Integer, Long> cleanedUp = new TreeMap<>();
-    final Model model = new Model();
-    final SearchClient client;
-    final IndexClient indexes;
-    final Set<Integer> unwritable = new HashSet<>();
-    ClusterState state;
-    IndexerTuning tuning = new IndexerTuning(Duration.ofMillis(500), 1 << 20, 20_000, 2, 4096);
-    long nowMicros;
-    long skippedMicros;
-    int conflicts;
-    int goneReads;
-    long recordsRead;
-    boolean keepsWholeLog;
-    long unreadablePosition = -1;
+    public final Set<String> cutFromLog = new HashSet<>();
+    public final Map<String, Condition> conditions = new TreeMap<>();
+    public final SimNode gateway;
+    public final Map<String, SimNode> nodes = new TreeMap<>();
+    public final Map<String, MemoryFolders> disks = new TreeMap<>();
+    public final Map<String, Indexer> indexers = new TreeMap<>();
+    public final Map<Integer, Long> cleanedUp = new TreeMap<>();
+    public final Model model = new Model();
+    public final SearchClient client;
+    public final IndexClient indexes;
+    public final Set<Integer> unwritable = new HashSet<>();
+    public ClusterState state;
+    public IndexerTuning tuning = new IndexerTuning(Duration.ofMillis(500), 1 << 20, 20_000, 2, 4096);
+    public long nowMicros;
+    public long skippedMicros;
+    public int conflicts;
+    public int goneReads;
+    public long recordsRead;
+    public boolean keepsWholeLog;
+    public long unreadablePosition = -1;
 
     /** How many of each shard's last writes its claimed tail lacks, as if from a writer that was deposed unawares. */
-    int unclaimedWrites;
+    public int unclaimedWrites;
 
     /** By indexer, how the names of its workers start whose every task takes over a second. */
-    final Map<String, String> slowWorkers = new TreeMap<>();
+    public final Map<String, String> slowWorkers = new TreeMap<>();
 
     /** Sees each answer that an indexer gets, with its sender's name, and may damage it. */
-    BiConsumer<String, Object> tamper = (from, answer) -> {};
+    public BiConsumer<String, Object> tamper = (from, answer) -> {};
 
     /** Which requests to indexers never arrive. */
-    Predicate<Object> losesRequest = request -> false;
+    public Predicate<Object> losesRequest = request -> false;
 
     /** Which of them arrive, but are never answered. */
-    Predicate<Object> losesAnswerTo = request -> false;
+    public Predicate<Object> losesAnswerTo = request -> false;
 
     /** Sees each read of the log by a replay, and may replace it. */
-    UnaryOperator<CompletableFuture<LogSource.Slice>> replayed = read -> read;
+    public UnaryOperator<CompletableFuture<LogSource.Slice>> replayed = read -> read;
 
     /** Every indexer is in one zone, unless this names another before it starts. */
-    final Map<String, String> zones = new TreeMap<>();
+    public final Map<String, String> zones = new TreeMap<>();
 
-    Rig(long seed, int shards, int indexers) {
+    public Rig(long seed, int shards, int indexers) {
         this(seed, shards, indexers, 2, Math.min(shards, 4 * (indexers % 2 == 0 ? indexers / 2 : indexers)));
     }
 
-    Rig(long seed, int shards, int indexers, int replicas, int partitions) {
+    public Rig(long seed, int shards, int indexers, int replicas, int partitions) {
         world = new World(seed);
         bucket = new SimBucket(world);
         NavigableMap<String, Role> expected = new TreeMap<>();
@@ -152,19 +152,19 @@ final class Rig {
     }
 
     /** Gives each indexer a zone of its own, so that it builds its own segments and cannot start from a peer's. */
-    Rig apart() {
+    public Rig apart() {
         state.settings().expected(Role.INDEXER).forEach(name -> zones.put(name, name));
         return this;
     }
 
-    Rig startAll() {
+    public Rig startAll() {
         state.settings().expected(Role.INDEXER).forEach(name -> restart(name, new MemoryFolders()));
         awaitReady();
         return this;
     }
 
     /** Kills the indexer if it runs, and starts it on this disk. */
-    void restart(String name, MemoryFolders disk) {
+    public void restart(String name, MemoryFolders disk) {
         if (nodes.containsKey(name)) {
             nodes.get(name).kill();
         }
@@ -218,7 +218,7 @@ final class Rig {
         indexers.put(name, indexer);
     }
 
-    ClusterState commit(Command command) {
+    public ClusterState commit(Command command) {
         try {
             for (int shard = 0; shard < log.size(); shard++) {
                 cleanedUp.merge(shard, state.needed(shard), Math::max);
@@ -231,14 +231,14 @@ final class Rig {
         }
     }
 
-    void awaitReady() {
+    public void awaitReady() {
         world.runUntil(
                 Duration.ofMinutes(2),
                 "ready indexers: " + conditions,
                 () -> conditions.values().stream().allMatch(Condition::ready));
     }
 
-    void awaitCleanup() {
+    public void awaitCleanup() {
         world.runUntil(
                 Duration.ofMinutes(3),
                 "cleanup to pass every write",
@@ -246,14 +246,14 @@ final class Rig {
                         .allMatch(shard -> state.needed(shard) == log.get(shard).size()));
     }
 
-    void append(Write write) {
+    public void append(Write write) {
         List<LogRecord> records = log.get(write.shard(log.size()));
         model.apply(write, records.size());
         records.add(new LogRecord(records.size(), nowMicros, write));
     }
 
     /** Bypasses the model, and logs what it can even if some shard is unwritable. */
-    List<Ack> appendAll(List<Write> writes) {
+    public List<Ack> appendAll(List<Write> writes) {
         List<Ack> acks = new ArrayList<>();
         for (Write write : writes) {
             int shard = write.shard(log.size());
@@ -270,11 +270,11 @@ final class Rig {
         return acks;
     }
 
-    JsonNode await(CompletableFuture<JsonReply> reply) {
+    public JsonNode await(CompletableFuture<JsonReply> reply) {
         return JSON.readTree(world.await(reply).json());
     }
 
-    JsonNode get(String index, String id) {
+    public JsonNode get(String index, String id) {
         Document document = document(index, id);
         ObjectNode json = JSON.createObjectNode().put("found", document != null);
         return document == null
@@ -284,31 +284,31 @@ final class Rig {
                         .set("_source", JSON.readTree(document.source()));
     }
 
-    Document document(String index, String id) {
+    public Document document(String index, String id) {
         return world.await(client.documents().get(index, id)).document();
     }
 
-    JsonNode search(String index, String request) {
+    public JsonNode search(String index, String request) {
         return await(client.searching().search(index, SearchParameters.NONE, request.getBytes(UTF_8)));
     }
 
-    long count(String index, String query) {
+    public long count(String index, String query) {
         return await(client.searching()
                         .count(index, SearchParameters.NONE, ("{\"query\":" + query + "}").getBytes(UTF_8)))
                 .get("count")
                 .longValue();
     }
 
-    void refresh(String index) {
+    public void refresh(String index) {
         await(client.refresh(index, ""));
     }
 
-    void create(String index, String properties) {
+    public void create(String index, String properties) {
         await(indexes.create(index, ("{\"mappings\":{\"properties\":" + properties + "}}").getBytes(UTF_8)));
     }
 
     /** Checks gets and a search against the model, and the replicas against each other. */
-    void assertAgreesWithModel(String index) {
+    public void assertAgreesWithModel(String index) {
         for (String id : model.everWritten) {
             model.assertHolds(id, get(index, id));
         }
@@ -329,7 +329,7 @@ final class Rig {
         assertThat(documents).isEqualTo(found.size());
     }
 
-    Tails tailsFor(SimNode node) {
+    public Tails tailsFor(SimNode node) {
         LogSource source = logOf(node);
         return (shards, claimed) -> {
             Map<Integer, Long> claims = new TreeMap<>();

@@ -21,16 +21,16 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A rig with a {@code shop} whose field {@code f} is under test, and another tenant's {@code orders}. JSON is written with single quotes. */
-final class Shops {
-    static final SearchParameters FRESH = new SearchParameters(Map.of("max_staleness", "0"));
+public final class Shops {
+    public static final SearchParameters FRESH = new SearchParameters(Map.of("max_staleness", "0"));
 
-    final Rig rig;
+    public final Rig rig;
 
     /** With no snapshot the log is not cleaned up, so rejections stay on record. */
-    final SimBucket.Rule noSnapshots;
+    public final SimBucket.Rule noSnapshots;
 
     /** @param analysis what the shop has under {@code index.analysis} */
-    Shops(Rig unstarted, String analysis, String properties) {
+    public Shops(Rig unstarted, String analysis, String properties) {
         rig = unstarted;
         rig.tuning = new IndexerTuning(Duration.ofMillis(250), 16 << 20, 1 << 20, 2, 1 << 20);
         rig.keepsWholeLog = true;
@@ -56,34 +56,34 @@ final class Shops {
         return settings;
     }
 
-    static String json(String text) {
+    public static String json(String text) {
         return text.replace('\'', '"');
     }
 
-    static String joined(int count, IntFunction<String> each) {
+    public static String joined(int count, IntFunction<String> each) {
         return IntStream.range(0, count).mapToObj(each).collect(Collectors.joining(","));
     }
 
     /** Settings whose default analyser is this one. */
-    static String analyzer(String definition) {
+    public static String analyzer(String definition) {
         return "{'analyzer':{'default':" + definition + "}}";
     }
 
-    static String normalizer(String filters) {
+    public static String normalizer(String filters) {
         return "{'normalizer':{'own':{'filter':[" + filters + "]}}}";
     }
 
     /** A filter that gives the word {@code tv} so many others. */
-    static String synonyms(String type, int count) {
+    public static String synonyms(String type, int count) {
         return "{'type':'%s','synonyms':['tv=>%s']}".formatted(type, joined(count, n -> "television" + n));
     }
 
-    static Write upsert(String id, String source) {
+    public static Write upsert(String id, String source) {
         return Write.upsert("shop", id, json(source));
     }
 
     /** Counts once every write so far to this index has been indexed. */
-    long count(String index, String query) {
+    public long count(String index, String query) {
         byte[] request = json("{'query':" + query + "}").getBytes(UTF_8);
         return Rig.JSON
                 .readTree(persist(() -> rig.client.searching().count(index, FRESH, request))
@@ -93,7 +93,7 @@ final class Shops {
     }
 
     /** Repeats a request while it fails transiently. */
-    <T> T persist(Supplier<CompletableFuture<T>> request) {
+    public <T> T persist(Supplier<CompletableFuture<T>> request) {
         for (int tries = 1; ; tries++) {
             try {
                 return rig.world.await(request.get());
@@ -106,11 +106,11 @@ final class Shops {
         }
     }
 
-    long documents() {
+    public long documents() {
         return count("shop", "{'match_all':{}}");
     }
 
-    List<String> rejections() {
+    public List<String> rejections() {
         var _ = documents();
         return rig.await(rig.client.rejections().page("shop", Cursor.FIRST, 1000, ""))
                 .findValuesAsString("reason");

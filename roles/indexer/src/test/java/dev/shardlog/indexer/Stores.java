@@ -32,14 +32,15 @@ import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.BytesRef;
 
 /** Opens the files of a rig that has one shard, without an indexer. */
-final class Stores {
+public final class Stores {
     private Stores() {}
 
-    static IndexStore open(Rig rig, Directory disk, long mostDocuments) throws IOException {
+    public static IndexStore open(Rig rig, Directory disk, long mostDocuments) throws IOException {
         return open(rig, disk, mostDocuments, List.of(0));
     }
 
-    static IndexStore open(Rig rig, Directory disk, long mostDocuments, List<Integer> shards) throws IOException {
+    public static IndexStore open(Rig rig, Directory disk, long mostDocuments, List<Integer> shards)
+            throws IOException {
         CheckedFolder folder = new CheckedFolder(disk, new PageCache(1 << 20));
         String cluster = rig.state.settings().id();
         if (IndexFiles.exists(folder)) {
@@ -59,7 +60,7 @@ final class Stores {
                         mostDocuments));
     }
 
-    static void refresh(IndexStore store, Applier applier, Rig rig) throws IOException {
+    public static void refresh(IndexStore store, Applier applier, Rig rig) throws IOException {
         for (SegmentJob job = store.jobs().freeze(1);
                 job != null;
                 job = store.jobs().freeze(1)) {
@@ -71,7 +72,7 @@ final class Stores {
     }
 
     /** Replaces the files by the same documents as 0.2.0 stored them, without the fields that only its searches read. */
-    static void rewriteAsOldRelease(Rig rig, Directory disk) throws IOException {
+    public static void rewriteAsOldRelease(Rig rig, Directory disk) throws IOException {
         IndexStore store = open(rig, disk, StoreOptions.MOST_DOCUMENTS);
         refresh(store, new Applier(rig.state.layout().partitions().getFirst(), store, new Mappings()), rig);
         List<List<Field>> documents = new ArrayList<>();

@@ -31,6 +31,30 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.runtime.Trigger;
+import dev.shardlog.writer.cuts.LeadIn;
+import dev.shardlog.writer.cuts.Linker;
+import dev.shardlog.writer.cuts.SegmentPolicy;
+import dev.shardlog.writer.health.Contacts;
+import dev.shardlog.writer.health.Fallback;
+import dev.shardlog.writer.health.Meters;
+import dev.shardlog.writer.health.PlaceTrials;
+import dev.shardlog.writer.health.StallTimer;
+import dev.shardlog.writer.intake.DetourServer;
+import dev.shardlog.writer.intake.Intake;
+import dev.shardlog.writer.intake.ProducerFence;
+import dev.shardlog.writer.intake.TableBudget;
+import dev.shardlog.writer.intake.WriteBudget;
+import dev.shardlog.writer.names.AliasFence;
+import dev.shardlog.writer.pacing.FeedPacer;
+import dev.shardlog.writer.shard.DateWatch;
+import dev.shardlog.writer.shard.OwnedShard;
+import dev.shardlog.writer.shard.OwnedShards;
+import dev.shardlog.writer.tail.TailCache;
+import dev.shardlog.writer.tail.TailServer;
+import dev.shardlog.writer.takeover.TailProbe;
+import dev.shardlog.writer.takeover.Takeovers;
+import dev.shardlog.writer.takeover.WitnessPoll;
+import dev.shardlog.writer.takeover.WitnessRounds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -44,7 +68,7 @@ import java.util.stream.Collectors;
 
 /** Holds the shards that the metadata gives to this run of this node, and gives them up when it says so. */
 public final class Writer {
-    static final Duration TICK = Duration.ofMillis(50);
+    public static final Duration TICK = Duration.ofMillis(50);
 
     private static final int NAMED_CAUSES = 8;
 

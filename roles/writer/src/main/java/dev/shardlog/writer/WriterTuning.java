@@ -1,6 +1,7 @@
 package dev.shardlog.writer;
 
 import dev.shardlog.log.LogTuning;
+import dev.shardlog.writer.intake.TableBudget;
 import java.time.Duration;
 
 /**
@@ -55,7 +56,7 @@ public record WriterTuning(
     }
 
     /** Under a heavy load and a short retention, most of what brokers hold is what waits for its segment to end. */
-    Duration minSegmentAge(long bytes) {
+    public Duration minSegmentAge(long bytes) {
         return bytes < LARGE_SEGMENT_BYTES ? minSegmentAge : minSegmentAge.dividedBy(2);
     }
 }

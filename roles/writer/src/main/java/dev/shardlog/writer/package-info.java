@@ -8,5 +8,8 @@
  *
  * <p>{@code Fallback} judges from each shard's {@code StallTimer} which backends to leave. {@code Contacts} measures the links to
  * them, by which the metadata leader judges this writer, and {@code Meters} the traffic, which the guard of a plan watches.
+ *
+ * <p>{@code WitnessRounds} holds a write's release until other nodes have noted it, and the {@code FeedPacer} holds feeds to
+ * what the indexers can apply.
  */
 package dev.shardlog.writer;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The users of a cluster's HTTP API, who write, read, swap an alias and delete an index, all at once. */
-final class ApiClients {
+public final class ApiClients {
     /** It has generated ids, and gets its fields from its documents. */
     static final String ORDERS = "orders";
 
@@ -30,14 +30,14 @@ final class ApiClients {
     static final String SCRATCH = "scratch";
 
     /** It does not change, so its pages must add up. */
-    static final String SHELF = "shelf";
+    public static final String SHELF = "shelf";
 
     static final String ODD = "odd";
 
     /** It moves from {@code shop-0} to {@code shop-1}, and so on. */
     static final String ALIAS = "shop";
 
-    static final int SHELVED = 24;
+    public static final int SHELVED = 24;
     private static final int SECONDS_TO_GREEN = 120;
     private static final String MAPPING =
             "{\"mappings\":{\"properties\":{\"n\":{\"type\":\"long\"},\"price\":{\"type\":\"double\"}}}}";
@@ -57,7 +57,7 @@ final class ApiClients {
     private int deletions;
 
     /** The cluster must be green. */
-    ApiClients(SimCluster cluster) {
+    public ApiClients(SimCluster cluster) {
         this.cluster = cluster;
         this.http = new Http(cluster, "shop");
         this.random = http.node.random();
@@ -184,7 +184,7 @@ final class ApiClients {
     }
 
     /** Stops the users, and waits until nothing that they began can still reach the log. */
-    void close() {
+    public void close() {
         open = false;
         Optional.ofNullable(mirrors).ifPresent(Mirrors::close);
         World world = cluster.world();
@@ -197,7 +197,7 @@ final class ApiClients {
     }
 
     /** Judges all that was answered, and what the indexes hold now, by the complete log. */
-    void audit(History history) {
+    public void audit(History history) {
         IndexModel replay = new IndexModel(history);
         ledger.check(history, replay);
         Optional.ofNullable(mirrors).ifPresent(each -> each.audit(replay));
@@ -231,7 +231,7 @@ final class ApiClients {
         names.audit();
     }
 
-    static void requireAgreement(Http http, int shard) {
+    public static void requireAgreement(Http http, int shard) {
         JsonNode digest = http.await("GET /_log/shards/" + shard + "/_digest", "");
         require(digest.path("agree").booleanValue(), true, "replicas agree: " + digest);
     }

@@ -23,7 +23,7 @@ public enum Archiving {
         return isOff ? OFF : moves ? AT_ONCE : DEFAULT;
     }
 
-    Optional<Command> setting() {
+    public Optional<Command> setting() {
         return switch (this) {
             case DEFAULT -> Optional.empty();
             case AT_ONCE -> Optional.of(SettingsCommand.Configure.retainingOnBrokers(1));

@@ -195,7 +195,7 @@ public final class Clients {
     }
 
     /** Restarts those that follow the metadata as nodes do, which no process may do across a recovery. */
-    void reconnect() {
+    public void reconnect() {
         history.noteRecovery();
         operator.node().kill();
         operator = cluster.attach("operator");

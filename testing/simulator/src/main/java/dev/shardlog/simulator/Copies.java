@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Looks at the brokers' disks and the bucket, to see whether every copy exists that a green cluster claims. */
-final class Copies {
+public final class Copies {
     private static final int WANTED = 3;
 
     private static final Pattern WAIT = Pattern.compile("waits for a sound copy of position (\\d+) of shard (\\d+)");
@@ -29,7 +29,7 @@ final class Copies {
     private Copies() {}
 
     /** The first ended segment that lacks a sound copy, in words; empty if none does. */
-    static String missing(SimCluster cluster) {
+    public static String missing(SimCluster cluster) {
         return missingOnBrokers(cluster).or(() -> missingInPacks(cluster)).orElse("");
     }
 

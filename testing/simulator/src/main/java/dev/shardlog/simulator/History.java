@@ -197,7 +197,7 @@ public final class History {
     }
 
     /** Excuses the positions of a gap from being read. Returns whether it is a new one. */
-    boolean skip(int shard, Gap gap) {
+    public boolean skip(int shard, Gap gap) {
         return gaps.computeIfAbsent(
                         shard,
                         none -> new TreeSet<>(

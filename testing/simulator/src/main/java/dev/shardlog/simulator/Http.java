@@ -22,38 +22,38 @@ import tools.jackson.databind.JsonNode;
  * A process that calls the HTTP API, each time on any node. As over TCP, a request arrives at most once, and a paused
  * node reads it later, whether or not its caller still waits.  Its connection stays open, which is the harder case.
  */
-final class Http {
+public final class Http {
     /** The status when no answer came. */
-    static final int TIMED_OUT = 0;
+    public static final int TIMED_OUT = 0;
 
     /** That of the official Python client, which is the shortest. */
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration PAUSE = Duration.ofMillis(100);
 
-    record Answer(String request, int status, JsonNode json) {
-        boolean isOk() {
+    public record Answer(String request, int status, JsonNode json) {
+        public boolean isOk() {
             return status == 200 || status == 201;
         }
 
         /** Whether it may go better next time. */
-        boolean isTransient() {
+        public boolean isTransient() {
             return status == TIMED_OUT || invitesResend(status);
         }
 
-        void require(boolean holds, String promise) {
+        public void require(boolean holds, String promise) {
             if (!holds) {
                 throw new AssertionError("broken: " + promise + "; " + this);
             }
         }
     }
 
-    final SimNode node;
+    public final SimNode node;
     private final SimCluster cluster;
     private int open;
     private String lastFailure = "";
 
-    Http(SimCluster cluster, String name) {
+    public Http(SimCluster cluster, String name) {
         this.cluster = cluster;
         this.node = cluster.world().start(name);
     }
@@ -63,7 +63,7 @@ final class Http {
         return status == 429 || status == 502 || status == 503 || status == 504;
     }
 
-    boolean isIdle() {
+    public boolean isIdle() {
         return open == 0;
     }
 
@@ -73,31 +73,31 @@ final class Http {
     }
 
     /** @param route such as {@code GET /orders/_doc/7} */
-    void send(String route, String body, Consumer<Answer> then) {
+    public void send(String route, String body, Consumer<Answer> then) {
         send(route, body, Map.of(), then);
     }
 
     /** A node that is down gives a 502, as through a load balancer. An answer that admits to a bug fails the run. */
-    void send(String route, String body, Map<String, String> headers, Consumer<Answer> then) {
+    public void send(String route, String body, Map<String, String> headers, Consumer<Answer> then) {
         List<String> servers = cluster.names(Role.WRITER, Role.INDEXER);
         deliver(servers.get(node.random().nextInt(servers.size())), route, body, headers, then);
     }
 
-    void sendTo(String name, String route, String body, @Nullable String idempotencyKey, Consumer<Answer> then) {
+    public void sendTo(String name, String route, String body, @Nullable String idempotencyKey, Consumer<Answer> then) {
         deliver(name, route, body, keyed(idempotencyKey), then);
     }
 
-    static Map<String, String> keyed(@Nullable String idempotencyKey) {
+    public static Map<String, String> keyed(@Nullable String idempotencyKey) {
         return idempotencyKey == null ? Map.of() : Map.of("Idempotency-Key", idempotencyKey);
     }
 
     /** To one node, with headers of its own. */
-    void deliver(String name, String route, String body, Map<String, String> own, Consumer<Answer> then) {
+    public void deliver(String name, String route, String body, Map<String, String> own, Consumer<Answer> then) {
         deliver(cluster.node(name), cluster.gateway(name), route, body, own, then);
     }
 
     /** To one process, which need not be its node's latest. */
-    void deliver(
+    public void deliver(
             SimNode server,
             Gateway gateway,
             String route,
@@ -143,7 +143,7 @@ final class Http {
     }
 
     /** Sends a request that is safe to repeat, until it gets a final answer. */
-    void persist(String route, String body, Consumer<Answer> then) {
+    public void persist(String route, String body, Consumer<Answer> then) {
         send(route, body, answer -> {
             if (answer.isTransient()) {
                 later(() -> persist(route, body, then));
@@ -154,11 +154,11 @@ final class Http {
     }
 
     /** Runs a step after a short pause, during which this process is not idle. */
-    void later(Runnable step) {
+    public void later(Runnable step) {
         after(PAUSE, step);
     }
 
-    void after(Duration pause, Runnable step) {
+    public void after(Duration pause, Runnable step) {
         open++;
         node.schedule(pause, () -> {
             open--;
@@ -167,7 +167,7 @@ final class Http {
     }
 
     /** Runs the world until the request has succeeded. */
-    JsonNode await(String route, String body) {
+    public JsonNode await(String route, String body) {
         CompletableFuture<Answer> result = new CompletableFuture<>();
         persist(route, body, result::complete);
         cluster.world().runUntil(Duration.ofMinutes(1), this, result::isDone);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The ways in which programs write over HTTP. Each method makes one call, with its resends. */
-final class ShopWriters {
+public final class ShopWriters {
     /** As often as the official clients try. */
     private static final int ATTEMPTS = 4;
 
@@ -138,11 +138,11 @@ final class ShopWriters {
     }
 
     /** One write of an {@code _append}. The id is JSON text. */
-    static String write(String op, String id, String doc) {
+    public static String write(String op, String id, String doc) {
         return "{\"op\":\"" + op + "\",\"id\":" + id + ",\"doc\":" + doc + "}";
     }
 
-    static String appendBody(String producer, long sequence, String writes) {
+    public static String appendBody(String producer, long sequence, String writes) {
         return "{\"producer\":\"" + producer + "\",\"sequence\":" + sequence + ",\"writes\":[" + writes + "]}";
     }
 }

@@ -266,7 +266,7 @@ public final class SimCluster {
     }
 
     /** The folder with the {@link WitnessFiles} that lies beside a role's own. That of a copied disk is empty. */
-    SimDisk witnessFolder(SimDisk disk) {
+    public SimDisk witnessFolder(SimDisk disk) {
         return witnessFolders.computeIfAbsent(disk, _ -> new SimDisk(world.random()));
     }
 
@@ -281,7 +281,7 @@ public final class SimCluster {
     }
 
     /** What a node's disk tells a recovery. */
-    NodeReport.Stored storedBy(String name) {
+    public NodeReport.Stored storedBy(String name) {
         return storedBy(name, node(name).disk());
     }
 
@@ -299,7 +299,7 @@ public final class SimCluster {
     }
 
     /** Kills these nodes, and lets no fault that ends start them, until the next call. */
-    void keepOff(List<String> names) {
+    public void keepOff(List<String> names) {
         keptOff = names;
         names.forEach(name -> node(name).kill());
     }
@@ -323,7 +323,7 @@ public final class SimCluster {
                 .orElseThrow();
     }
 
-    MetadataMember member(String name) {
+    public MetadataMember member(String name) {
         return requireNonNull(metadataMembers.get(name));
     }
 

@@ -45,8 +45,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Builds each role on a simulated process, as a real node does on its host. */
-final class SimRoles {
-    static final String TOKEN = "simulated";
+public final class SimRoles {
+    public static final String TOKEN = "simulated";
 
     static final Duration SPARE_PERIOD = Duration.ofSeconds(1);
 

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
  * Gets and searches through every writer and indexer, while a counter in some documents rises. Each answer must be quick, and
  * show the count that was acknowledged, with a refresh, before the request.
  */
-final class SteadyReads {
+public final class SteadyReads {
     private static final Duration PERIOD = Duration.ofMillis(200);
     private static final int DOCUMENTS = 6;
 
@@ -23,7 +23,7 @@ final class SteadyReads {
     private boolean running = true;
 
     /** Loads the documents, and sends nothing more until {@link #start}. */
-    SteadyReads(SimCluster cluster) {
+    public SteadyReads(SimCluster cluster) {
         this.cluster = cluster;
         this.http = new Http(cluster, "shopper");
         for (int id = 0; id < DOCUMENTS; id++) {
@@ -44,7 +44,7 @@ final class SteadyReads {
     }
 
     /** Only reads, through the nodes that a load balancer would choose at the time. */
-    void startThrough(Predicate<String> inService) {
+    public void startThrough(Predicate<String> inService) {
         http.node.every(
                 PERIOD,
                 () -> cluster.names(Role.WRITER, Role.INDEXER).stream()
@@ -93,7 +93,7 @@ final class SteadyReads {
     }
 
     /** Stops, waits for the last answers, and returns the longest wait. It throws if a request has failed. */
-    Duration finish() {
+    public Duration finish() {
         running = false;
         cluster.world().runUntil(Duration.ofMinutes(1), http, http::isIdle);
         if (answers == 0 || !failures.isEmpty()) {

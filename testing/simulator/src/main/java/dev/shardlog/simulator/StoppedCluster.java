@@ -20,12 +20,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The disks of stopped nodes, which an operator can replace, recover from, and start the nodes on. Other nodes are out of reach. */
-final class StoppedCluster {
+public final class StoppedCluster {
     private final SimCluster cluster;
     private final Map<String, SimDisk> disks = new TreeMap<>();
     private final Set<String> hidden = new HashSet<>();
 
-    StoppedCluster(SimCluster cluster, Collection<String> stopped) {
+    public StoppedCluster(SimCluster cluster, Collection<String> stopped) {
         this.cluster = cluster;
         for (String name : stopped) {
             cluster.node(name).kill();
@@ -35,24 +35,24 @@ final class StoppedCluster {
     }
 
     /** Stops every node, gives a lone member an old disk, recovers with no loss, and starts them again. */
-    static void goOnFrom(SimCluster cluster, SimDisk old) {
+    public static void goOnFrom(SimCluster cluster, SimDisk old) {
         StoppedCluster stopped = new StoppedCluster(cluster, cluster.names());
         stopped.replaceDisk("metadata-1", old);
         stopped.recover(new Declarations(Set.of(), Set.of(), false));
         stopped.start();
     }
 
-    void replaceDisk(String name, SimDisk disk) {
+    public void replaceDisk(String name, SimDisk disk) {
         disks.put(name, disk);
         cluster.forgetSeenVersion(name);
     }
 
-    void wipe(String name) {
+    public void wipe(String name) {
         replaceDisk(name, new SimDisk(cluster.world().random()));
     }
 
     /** Keeps a node's configuration from {@code recover}. It still starts with the others. */
-    void hide(String name) {
+    public void hide(String name) {
         hidden.add(name);
     }
 
@@ -60,7 +60,7 @@ final class StoppedCluster {
         return requireNonNull(disks.get(name));
     }
 
-    ClusterRecovery.Result recover(Declarations declared) {
+    public ClusterRecovery.Result recover(Declarations declared) {
         SimNode node = cluster.world().start("recover");
         try {
             return cluster.world().await(begin(node, declared));
@@ -76,7 +76,7 @@ final class StoppedCluster {
         node.kill();
     }
 
-    void start() {
+    public void start() {
         disks.forEach(cluster::start);
     }
 

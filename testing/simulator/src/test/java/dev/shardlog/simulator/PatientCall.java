@@ -9,10 +9,10 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.util.concurrent.CompletableFuture;
 
 /** A request whose caller waits longer than {@link Http} does, for an answer that comes only when the gateway gives up. */
-final class PatientCall {
+public final class PatientCall {
     private PatientCall() {}
 
-    static CompletableFuture<Http.Answer> to(SimCluster cluster, String name, String route, String body) {
+    public static CompletableFuture<Http.Answer> to(SimCluster cluster, String name, String route, String body) {
         String[] words = route.split(" ", 2);
         HttpHeaders headers = new DefaultHttpHeaders().set("Authorization", "Bearer " + SimRoles.TOKEN);
         HttpServer.Call call = new HttpServer.Call(words[0], words[1], headers, body.getBytes(UTF_8));

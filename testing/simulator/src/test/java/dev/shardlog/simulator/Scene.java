@@ -20,34 +20,34 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** A green simulated cluster, and the moves that a scripted interleaving needs. */
-final class Scene {
+public final class Scene {
     /** One numbered request with one write, which can be sent any number of times. */
-    final class Call {
-        final ProducerId producer;
-        final long sequence;
-        final List<Write> writes;
+    public final class Call {
+        public final ProducerId producer;
+        public final long sequence;
+        public final List<Write> writes;
 
-        Call(ProducerId producer, long sequence, int shard) {
+        public Call(ProducerId producer, long sequence, int shard) {
             this.producer = producer;
             this.sequence = sequence;
             this.writes = List.of(history.newWrite(producer.hashCode(), clients.idIn(shard), 0));
         }
 
-        CompletableFuture<Ack> attempt(Duration patience) {
+        public CompletableFuture<Ack> attempt(Duration patience) {
             return router.appendNumbered(producer, sequence, writes, patience)
                     .thenApply(acks -> clients.record(writes, acks).getFirst());
         }
 
-        CompletableFuture<Ack> send() {
+        public CompletableFuture<Ack> send() {
             return attempt(Duration.ofSeconds(50));
         }
 
-        Ack await() {
+        public Ack await() {
             return world.await(send());
         }
 
         /** Sends it straight to one writer, once. */
-        CompletableFuture<Append.Answers> sendTo(String writer) {
+        public CompletableFuture<Append.Answers> sendTo(String writer) {
             Entry entry = Entry.of(writes.getFirst().shard(history.shards()), writes);
             entry.number(producer, sequence, 0);
             ByteBuffer bytes = ByteBuffer.allocate(entry.size());
@@ -56,23 +56,23 @@ final class Scene {
         }
     }
 
-    final World world;
-    final SimCluster cluster;
-    final Clients clients;
-    final History history;
-    final SimNode app;
-    final Router router;
+    public final World world;
+    public final SimCluster cluster;
+    public final Clients clients;
+    public final History history;
+    public final SimNode app;
+    public final Router router;
     private final SimConsumer checker;
 
-    Scene(int shards, String backend) {
+    public Scene(int shards, String backend) {
         this(1, new SimCluster.Shape(shards, 3, 2, 3, 3, 2), backend);
     }
 
-    Scene(long seed, SimCluster.Shape shape, String backend) {
+    public Scene(long seed, SimCluster.Shape shape, String backend) {
         this(seed, shape, backend, 0);
     }
 
-    Scene(long seed, SimCluster.Shape shape, String backend, int zones) {
+    public Scene(long seed, SimCluster.Shape shape, String backend, int zones) {
         world = new World(seed);
         cluster = new SimCluster(world, shape, backend, zones);
         cluster.watch(new ChainWatch());
@@ -84,24 +84,24 @@ final class Scene {
         checker = clients.consumer("checker", true);
     }
 
-    Call call(int shard) {
+    public Call call(int shard) {
         return new Call(ProducerId.issue(app), 1, shard);
     }
 
-    Shard shard(int number) {
+    public Shard shard(int number) {
         return cluster.state().shard(number);
     }
 
-    Segment open(int shard) {
+    public Segment open(int shard) {
         return shard(shard).chain().open();
     }
 
-    String owner(int shard) {
+    public String owner(int shard) {
         return shard(shard).owner();
     }
 
     /** Drops what a writer sends to the servers of a role, or their answers. Metadata traffic still passes. */
-    Predicate<Wires.Message> between(String writer, String peerPrefix, boolean answers) {
+    public Predicate<Wires.Message> between(String writer, String peerPrefix, boolean answers) {
         return message -> answers
                 ? message.answer()
                         && message.to().equals(writer)
@@ -111,50 +111,50 @@ final class Scene {
                         && message.to().startsWith(peerPrefix);
     }
 
-    Wires.Rule holdLinksOf(String writer) {
+    public Wires.Rule holdLinksOf(String writer) {
         return world.wires()
                 .hold(message ->
                         !message.answer() && message.from().equals(writer) && Nemesis.isLink(message.request()));
     }
 
-    void order(String backend) {
+    public void order(String backend) {
         world.await(clients.order(backend, clients.allShards()));
     }
 
-    void switchTo(String backend) {
+    public void switchTo(String backend) {
         order(backend);
         awaitSettled(backend);
     }
 
-    void awaitSettled(String backend) {
+    public void awaitSettled(String backend) {
         until(
                 "every shard is on " + backend,
                 () -> cluster.state().shards().stream().allMatch(shard -> shard.settledOn(backend)));
     }
 
     /** Waits until a shard has left an owner, and the next one has linked a segment. */
-    void awaitTakeover(int shard, String from) {
+    public void awaitTakeover(int shard, String from) {
         until(
                 "a takeover",
                 () -> !owner(shard).equals(from)
                         && open(shard).id().epoch() == shard(shard).chain().epoch());
     }
 
-    void until(String what, BooleanSupplier condition) {
+    public void until(String what, BooleanSupplier condition) {
         world.runUntil(Duration.ofMinutes(1), what, condition);
     }
 
-    void runMillis(long millis) {
+    public void runMillis(long millis) {
         world.runFor(Duration.ofMillis(millis));
     }
 
     /** Lets the checking consumer keep up, so that cleanup is eager. */
-    void allowCleanup() {
+    public void allowCleanup() {
         checker.follow().commit();
     }
 
     /** Lets the cluster heal, reads every shard to its end, checks every promise, and returns the number of writes. */
-    long verify() {
+    public long verify() {
         cluster.awaitGreen();
         Map<Integer, Long> tails = clients.finish();
         checker.follow();

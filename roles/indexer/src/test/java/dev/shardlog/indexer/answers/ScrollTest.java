@@ -1,0 +1,298 @@
+package dev.shardlog.indexer.answers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.indexer.Rig;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.query.SearchParameters;
+import dev.shardlog.query.messages.PinMessages;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
+import dev.shardlog.testkit.SimNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A scroll gives each hit of one instant exactly once, or fails. */
+@Tag("slow")
+class ScrollTest {
+    private static final int PRODUCTS = 300;
+
+    private final Rig rig = new Rig(1, 8, 4).startAll();
+
+    @BeforeEach
+    void fill() {
+        for (String index : List.of("shop", "shop-b")) {
+            rig.create(index, "{\"brand\":{\"type\":\"keyword\"},\"price\":{\"type\":\"long\"}}");
+            IntStream.range(0, PRODUCTS).forEach(n -> write(index, n, 0));
+        }
+        rig.refresh("shop");
+        // These change in place, so the scroll needs copies of their columns.
+        IntStream.range(0, PRODUCTS / 2).forEach(n -> write("shop", n, 1));
+        rig.refresh("shop");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'track_scores':false",
+                "'sort':'_doc'",
+                "'sort':[{'_doc':'desc'},'price']",
+                "'sort':['brand','_doc']",
+                "'sort':{'price':'desc'}",
+                "'sort':['brand','_score']",
+                "'query':{'match':{'title':'oak'}}",
+                "'query':{'prefix':{'brand':'b1'}}"
+            })
+    void pagesJoinUpToTheSearchAtTheStartWhateverIsWrittenSince(String search) {
+        JsonNode whole = rig.search("shop*", ("{'size':1000," + search + "}").replace('\'', '"'))
+                .get("hits");
+        List<JsonNode> hits = new ArrayList<>();
+        JsonNode page = start("{'size':37," + search + "}");
+        for (int round = 2; !page.at("/hits/hits").isEmpty(); round++) {
+            assertThat(page.at("/hits/total")).isEqualTo(whole.get("total"));
+            page.at("/hits/hits").forEach(hits::add);
+            for (int n = round; n < PRODUCTS + 20; n += 5) {
+                write("shop", n, round);
+            }
+            rig.append(Write.delete("shop", "" + 7 * round));
+            rig.refresh("shop");
+            page = next(page, "");
+        }
+        assertThat(hits).isNotEmpty().containsExactlyElementsOf(whole.get("hits"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'weight':'asc'}", "{'weight':'desc'}", "{'later':{'unmapped_type':'long'}}"})
+    void pagesJoinUpAfterTheFieldThatSortsThemGetsItsFirstFraction(String sort) {
+        IntStream.range(0, PRODUCTS).forEach(n -> rig.append(Write.set("shop", "" + n, "{\"weight\":" + n + "}")));
+        rig.refresh("shop");
+        JsonNode whole = start("{'size':1000,'sort':" + sort + "}").at("/hits/hits");
+        JsonNode page = start("{'size':100,'sort':" + sort + "}");
+
+        rig.append(Write.upsert("shop", "new", "{\"weight\":0.5,\"later\":0.5}"));
+        rig.refresh("shop");
+
+        List<JsonNode> hits = new ArrayList<>();
+        for (; !page.at("/hits/hits").isEmpty(); page = next(page, "")) {
+            page.at("/hits/hits").forEach(hits::add);
+        }
+        assertThat(hits).hasSize(2 * PRODUCTS).containsExactlyElementsOf(whole);
+    }
+
+    @Test
+    void aChangeOfAnalysersEndsOnlyScrollsWithAQuery() {
+        JsonNode all = start("{}");
+        JsonNode some = start("{'query':{'match':{'title':'oak desks'}}}");
+        configure("{'refresh_interval':'5s'}");
+        assertThat(next(some, "").at("/hits/hits")).hasSize(10);
+
+        configure("{'analysis.analyzer.default_search.type':'english'}");
+
+        assertMissing(some, "");
+        assertThat(next(all, "").at("/hits/hits")).hasSize(10);
+    }
+
+    private void configure(String settings) {
+        rig.await(rig.indexes.configure("shop", settings.replace('\'', '"').getBytes(UTF_8)));
+    }
+
+    @Test
+    void aTimeoutCutsASearchShortAndSaysSoButNeverAScroll() {
+        JsonNode cut = rig.search("shop", "{\"timeout\":\"0ms\"}");
+        assertThat(cut.get("timed_out").booleanValue()).isTrue();
+        assertThat(cut.at("/hits/hits")).isEmpty();
+        assertThat(rig.search("shop", "{\"timeout\":\"1h\"}").get("timed_out").booleanValue())
+                .isFalse();
+        assertThat(next(start("{'timeout':'0ms'}"), "").at("/hits/hits")).hasSize(10);
+    }
+
+    @Test
+    void aSearchMayNameIndexesButAScrollMayNot() {
+        String query =
+                "{'indices_boost':[{'*-b':3},{'shop-b':5}],'query':{'term':{'_index':{'value':'shop-*','boost':2}}}}";
+        JsonNode hits = rig.search("shop*", query.replace('\'', '"')).get("hits");
+        assertThat(hits.at("/total/value").intValue()).isEqualTo(PRODUCTS);
+        assertThat(hits.findValuesAsString("_index")).containsOnly("shop-b");
+        assertThat(hits.get("max_score").floatValue()).isEqualTo(6);
+        assertThatThrownBy(() -> start(query))
+                .hasMessageContaining("[indices_boost]")
+                .hasMessageContaining("[_index]");
+    }
+
+    @Test
+    void slicesShareTheHitsAmongThem() {
+        List<String> hits = new ArrayList<>();
+        for (int slice = 0; slice < 3; slice++) {
+            JsonNode some =
+                    start("{'size':1000,'slice':{'id':" + slice + ",'max':3}}").at("/hits/hits");
+            assertThat(some).isNotEmpty();
+            some.forEach(hit -> hits.add(hit.get("_index") + "/" + hit.get("_id")));
+        }
+        assertThat(hits).hasSize(2 * PRODUCTS).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aPageThatFailsWhileAnIndexerIsPausedIsNotSkipped() {
+        JsonNode first = start("{'size':50}");
+        List<JsonNode> hits = new ArrayList<>(first.at("/hits/hits").values());
+        int failures = 0;
+        for (SimNode node : rig.nodes.values()) {
+            node.pause();
+            try {
+                hits.addAll(next(first, "").at("/hits/hits").values());
+            } catch (Failure failure) {
+                assertThat(failure.isTransient()).isTrue();
+                failures++;
+            }
+            node.resume();
+        }
+        for (int page = 0; page < 12; page++) {
+            hits.addAll(next(first, "").at("/hits/hits").values());
+        }
+        assertThat(failures).isEqualTo(2);
+        assertThat(hits).hasSize(2 * PRODUCTS).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPageCanBeAskedForAgainIfItsHomeFellSilentAsTheCursorMoved(boolean arrives) {
+        JsonNode first = start("{'size':200}");
+        rig.losesRequest = request -> !arrives && request instanceof PinMessages.Advance;
+        rig.losesAnswerTo = PinMessages.Advance.class::isInstance;
+
+        assertUnavailable(first);
+
+        rig.world.runFor(Duration.ofSeconds(15));
+        rig.losesRequest = request -> false;
+        rig.losesAnswerTo = request -> false;
+        assertAreAllHits(first, next(first, ""), next(first, ""));
+    }
+
+    @Test
+    void aPageIsNotRepeatedWhileItsHomeHasNotHeardThatItWasGiven() {
+        JsonNode first = start("{'size':200}");
+        AtomicInteger steps = new AtomicInteger();
+        rig.losesRequest = request -> request instanceof PinMessages.Advance && steps.incrementAndGet() > 1;
+        JsonNode second = rig.await(rig.client
+                .scrolling()
+                .next(first.get("_scroll_id").asString(), "10m", SearchParameters.NONE, Principal.CLUSTER));
+
+        assertUnavailable(first);
+        rig.world.runFor(Duration.ofSeconds(50));
+        assertMissing(first, "");
+
+        rig.losesRequest = request -> false;
+        rig.world.runFor(Duration.ofSeconds(15));
+        assertAreAllHits(first, second, next(first, ""));
+    }
+
+    private void assertUnavailable(JsonNode page) {
+        assertThatThrownBy(() -> next(page, "")).hasFieldOrPropertyWithValue("kind", Failure.Kind.RETRYABLE);
+    }
+
+    private static void assertAreAllHits(JsonNode... pages) {
+        assertThat(List.of(pages))
+                .flatMap(page -> page.at("/hits/hits").values())
+                .hasSize(2 * PRODUCTS)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aScrollEndsWithItsIndexers() {
+        JsonNode first = start("{}");
+        List.copyOf(rig.nodes.keySet()).forEach(name -> rig.restart(name, rig.disks.get(name)));
+        rig.awaitReady();
+        assertMissing(first, "");
+    }
+
+    @Test
+    void aScrollLastsWhileItIsUsedAndNoLonger() {
+        JsonNode first = start("{}");
+        for (int page = 0; page < 3; page++) {
+            rig.world.runFor(Duration.ofSeconds(40));
+            assertThat(next(first, "").at("/hits/hits")).hasSize(10);
+        }
+        rig.world.runFor(Duration.ofSeconds(63));
+        assertMissing(first, "");
+    }
+
+    @Test
+    void aPageNeverShortensTheTimeThatWasAskedFor() {
+        JsonNode first = start("{}");
+        rig.await(rig.client
+                .scrolling()
+                .next(first.get("_scroll_id").asString(), "5s", SearchParameters.NONE, Principal.CLUSTER));
+        rig.world.runFor(Duration.ofSeconds(40));
+        assertThat(next(first, "").at("/hits/hits")).hasSize(10);
+    }
+
+    @Test
+    void anotherTokenCanNeitherReadNorCloseAScroll() {
+        JsonNode first = start("{}");
+        assertMissing(first, "other");
+        assertThat(closeAll("other")).isZero();
+        assertThat(closeAll("")).isOne();
+        assertMissing(first, "");
+    }
+
+    @Test
+    void scrollsPastTheLimitAreRefusedUntilSomeAreClosed() {
+        assertThatThrownBy(() -> IntStream.range(0, 1001).forEach(n -> start("{'size':1}")))
+                .hasMessageContaining("close some")
+                .hasFieldOrPropertyWithValue("kind", Failure.Kind.OVERLOADED);
+        assertThat(closeAll("")).isGreaterThanOrEqualTo(500);
+        assertThat(start("{}").at("/hits/hits")).hasSize(10);
+    }
+
+    private void write(String index, int product, int round) {
+        rig.append(Write.upsert(
+                index,
+                "" + product,
+                "{\"title\":\"%s\",\"brand\":\"b%d-%d\",\"price\":%d}"
+                        .formatted("oak ".repeat(product % 3) + "desk", product % 4, round, (product + round) % 11)));
+    }
+
+    private JsonNode start(String search) {
+        return rig.await(rig.client
+                .scrolling()
+                .start(
+                        "shop*",
+                        new SearchParameters(Map.of("scroll", "1m")),
+                        search.replace('\'', '"').getBytes(UTF_8)));
+    }
+
+    private JsonNode next(JsonNode page, String token) {
+        return rig.await(rig.client
+                .scrolling()
+                .next(
+                        page.get("_scroll_id").asString(),
+                        "1m",
+                        new SearchParameters(Map.of(), token),
+                        Principal.CLUSTER));
+    }
+
+    private int closeAll(String token) {
+        return rig.await(rig.client.scrolling().close(token, List.of("_all")))
+                .get("num_freed")
+                .intValue();
+    }
+
+    private void assertMissing(JsonNode page, String token) {
+        assertThatThrownBy(() -> next(page, token))
+                .isInstanceOfSatisfying(
+                        Failure.class,
+                        failure -> assertThat(failure.label()).isEqualTo("search_context_missing_exception"));
+    }
+}

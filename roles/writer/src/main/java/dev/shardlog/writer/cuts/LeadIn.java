@@ -1,0 +1,96 @@
+package dev.shardlog.writer.cuts;
+
+import dev.shardlog.log.Destination;
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+
+/**
+ * Copies of a shard's live writes, sent ahead to where it is about to move. The first real load on a path meets code
+ * that is not compiled, buffers that are not allocated and connections that are not open. The copies meet those instead,
+ * and no client waits for a copy. They go to a segment that is never linked, and so is cleaned up like any orphan.
+ *
+ * <p>A <em>round</em> ends when all that was sent before it began is confirmed. A cold path makes rounds long, so a
+ * fixed number of them fits the lead-in's length to the need.
+ */
+public final class LeadIn implements Loglet.Listener {
+    private static final int ROUNDS = 4;
+
+    final Destination destination;
+
+    private final SegmentId spare;
+    private final long maxRoundBytes;
+    private final Loglet.Appender appender;
+    private final Runnable onOver;
+    private long appended;
+    private long roundEnd;
+    private long roundBytes;
+    private int rounds;
+    private boolean over;
+
+    /** It copies about {@code maxRoundBytes} in a round at most, and so holds twice that. */
+    LeadIn(Loop loop, Backend backend, Destination destination, SegmentId spare, long maxRoundBytes, Runnable onOver) {
+        this.destination = destination;
+        this.spare = spare;
+        this.maxRoundBytes = maxRoundBytes;
+        this.onOver = onOver;
+        this.appender = backend.loglet(spare, destination.placement()).open(this);
+        beginRound();
+        loop.schedule(loop.timings().leadIn(), this::end);
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    boolean hasBeenConfirmed() {
+        return rounds > 0;
+    }
+
+    public void copy(Block block) {
+        if (!over && roundBytes + block.size() <= maxRoundBytes) {
+            append(block.movedTo(spare, appended));
+        }
+    }
+
+    /** A quiet shard goes through the rounds too, since busy ones are warming the path that it shares with them. */
+    private void beginRound() {
+        append(Block.of(spare, appended, 1, new byte[0]));
+        roundEnd = appended;
+        roundBytes = 0;
+    }
+
+    private void append(Block block) {
+        appended = block.nextOffset();
+        roundBytes += block.size();
+        appender.append(block);
+    }
+
+    @Override
+    public void durable(long tail) {
+        if (over || tail < roundEnd) {
+            return;
+        }
+        if (++rounds < ROUNDS) {
+            beginRound();
+        } else {
+            end();
+        }
+    }
+
+    @Override
+    public void broken(Failure cause) {
+        end();
+    }
+
+    public void end() {
+        if (!over) {
+            over = true;
+            appender.close();
+            onOver.run();
+        }
+    }
+}

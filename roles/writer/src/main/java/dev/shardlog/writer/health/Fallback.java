@@ -1,0 +1,350 @@
+package dev.shardlog.writer.health;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Plan;
+import dev.shardlog.cluster.backends.ExpiringBuckets;
+import dev.shardlog.log.Probe;
+import dev.shardlog.log.ShardLog;
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.PeerHealth;
+import dev.shardlog.runtime.PeerHealth.Standing;
+import dev.shardlog.runtime.Timings;
+import dev.shardlog.writer.shard.OwnedShard;
+import dev.shardlog.writer.shard.OwnedShards;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Judges, from one writer's own traffic, which backends its shards had better leave: those that are dead, and those that
+ * are slow for another reason than their queue. It is quick only while there is somewhere better to go.
+ */
+public final class Fallback {
+    private static final Logger LOG = LoggerFactory.getLogger(Fallback.class);
+    private static final Duration PROBE_GAP = Duration.ofMillis(500);
+    private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
+    private static final Duration LONGEST_PROBATION = Duration.ofSeconds(40);
+
+    /** A probe's segment is kept until its shard links, so only a few shards lend their ids. */
+    private static final int PROBING_SHARDS = 8;
+
+    /** A usual wait of up to this part of the least limit is ordinary. */
+    private static final int ORDINARY_DIVISOR = 3;
+
+    /** The limit grows by this many times what the usual wait has beyond that. */
+    private static final int EXCESS_FACTOR = 5;
+
+    /** About how many ticks the usual wait covers. A brownout is left long before it has become usual. */
+    private static final int MEMORY_TICKS = 100;
+
+    private final Loop loop;
+    private final Timings timings;
+    private final Metadata metadata;
+    private final Function<String, Backend> backends;
+    private final OwnedShards shards;
+    private final Contacts contacts;
+    private final PeerHealth<String> health;
+    private final Map<String, Long> usualWaitsNs = new HashMap<>();
+
+    /** The backends that have passed no probe since this writer lost a shard that it could not write. No order clears them. */
+    private final Set<String> unproven = new HashSet<>();
+
+    /** The latest of each backend that has had one. */
+    private final Map<String, Suspicion> suspicions = new HashMap<>();
+
+    private List<Plan> plansSeen = List.of();
+    private long latestOrder;
+
+    public Fallback(
+            Loop loop, Metadata metadata, Function<String, Backend> backends, OwnedShards shards, Contacts contacts) {
+        this.loop = loop;
+        this.timings = loop.timings();
+        this.metadata = metadata;
+        this.backends = backends;
+        this.shards = shards;
+        this.contacts = contacts;
+        this.health = new PeerHealth<>(
+                loop,
+                new PeerHealth.Policy(timings.backendSilence(), 1, PROBE_GAP, FIRST_PROBATION, LONGEST_PROBATION),
+                this::probeSuspect);
+        health.onChange((backend, standing) -> {
+            if (standing == Standing.TRUSTED) {
+                LOG.info("backend '{}' answers again; shards return to it", backend);
+            }
+        });
+    }
+
+    public Standing standingOf(String backend) {
+        return health.standingOf(backend);
+    }
+
+    /** Whether a shard could gain by moving to this backend. */
+    public boolean isWorthTrying(String backend) {
+        return standingOf(backend) != Standing.SUSPECT && contacts.reaches(backend);
+    }
+
+    /** Whether shards may go there without an order. */
+    public boolean mayFallBackTo(BackendSpec backend) {
+        return !backend.excluded() && !ExpiringBuckets.includes(metadata.state(), backend.name());
+    }
+
+    /** An operator's order overrides the verdict. */
+    public void ordered(String backend) {
+        health.forget(backend);
+    }
+
+    /** A new or repeated order does so for a writer that has none of its shards too, since its guard heeds every writer's verdict. */
+    public void noteOrders(List<Plan> plans) {
+        for (Plan plan : plans) {
+            if (plan.order() > latestOrder) {
+                latestOrder = plan.order();
+                ordered(plan.to());
+            } else if (plansSeen.stream().anyMatch(plan::wasRepeatedSince)) {
+                ordered(plan.to());
+            }
+        }
+        plansSeen = plans;
+    }
+
+    /** Whether operators have left shards a trusted backend to fall back to. */
+    public boolean isAllowed() {
+        return metadata.state().backends().values().stream()
+                .anyMatch(spec -> mayFallBackTo(spec) && health.trusts(spec.name()));
+    }
+
+    /** The backends that are not trusted now. */
+    public List<String> suspects() {
+        return health.distrusted();
+    }
+
+    /**
+     * Whether a guard should heed the verdict. Falling back is cheap and undoes itself, and a rollback does not. So a backend
+     * that was left while knocks were late too is blamed only once it has passed no probe for a while.
+     */
+    boolean isToBlame(String backend) {
+        return !health.trusts(backend)
+                && suspicionOf(backend).isConfirmed(longestProbeOf(backend), contacts.jitterOf(backend));
+    }
+
+    /** How often a trusted backend has become suspect. */
+    public long fallbacks() {
+        return health.suspicions();
+    }
+
+    /**
+     * Whether this writer should get no more shards: it has yet to show that it can append to a backend that takeovers need, or
+     * the last probe has failed of every backend that shards are on, are bound for or may fall back to.
+     */
+    public boolean cannotAppend() {
+        if (unproven.isEmpty() && suspects().isEmpty()) {
+            return false;
+        }
+        ClusterState state = metadata.state();
+        return state.shards().stream().anyMatch(shard -> unproven.contains(shard.backend()))
+                || state.backends().values().stream()
+                        .filter(spec -> standingOf(spec.name()) != Standing.SUSPECT)
+                        .noneMatch(spec -> mayFallBackTo(spec)
+                                || state.shards().stream()
+                                        .anyMatch(shard -> shard.target().equals(spec.name())
+                                                || shard.backend().equals(spec.name())));
+    }
+
+    /** A writer that loses a stranded shard, or one whose takeover hangs, stays unfit until it has passed a probe. */
+    public void gaveUp(OwnedShard shard) {
+        ShardLog log = shard.writableLog();
+        boolean isStranded = log != null && shard.progress.isStranded();
+        if (log != null && isStranded) {
+            suspect(log.segment().backend(), "has stopped answering");
+        }
+        if (isStranded || (shard.log() == null && loop.hasElapsed(shard.gainedNs, timings.backendSilence()))) {
+            for (String backend : metadata.state().backends().keySet()) {
+                if (unproven.add(backend)) {
+                    prove(backend);
+                }
+            }
+        }
+    }
+
+    private void prove(String backend) {
+        loop.when(
+                loop.sleep(PROBE_GAP)
+                        .thenCompose(woken -> isRetired(backend)
+                                ? completedFuture(Duration.ZERO)
+                                : probe(backend, timings.backendSilence())),
+                took -> unproven.remove(backend),
+                failure -> prove(backend));
+    }
+
+    /** Call once a tick. */
+    public void watch() {
+        suspects().stream().filter(this::isRetired).forEach(health::forget);
+        Map<String, LongSummaryStatistics> waitsNs = new HashMap<>();
+        for (OwnedShard shard : shards.all()) {
+            ShardLog log = shard.writableLog();
+            String awaited = "";
+            if (log != null && log.current().isAwaited()) {
+                awaited = log.segment().backend();
+            } else if (shard.isHomeless()) {
+                awaited = metadata.state().shard(shard.number).target();
+            }
+            if (shard.progress.sample(log, awaited) && log != null) {
+                contacts.progressed(log.segment().backend());
+            }
+            if (!awaited.isEmpty()) {
+                shard.meter.held(shard.progress.held());
+                boolean queued = log == null || log.current().isQueued();
+                judge(awaited, shard.progress, queued);
+                if (!queued && health.trusts(awaited)) {
+                    waitsNs.computeIfAbsent(awaited, first -> new LongSummaryStatistics())
+                            .accept(shard.progress.oldestWait().toNanos());
+                }
+            }
+        }
+        waitsNs.forEach((backend, waits) -> {
+            long usualNs = usualWaitsNs.getOrDefault(backend, 0L);
+            usualWaitsNs.put(backend, usualNs + ((long) waits.getAverage() - usualNs) / MEMORY_TICKS);
+        });
+    }
+
+    /** One that has too few servers left will never pass a probe, and no shard is waiting to return to it. */
+    private boolean isRetired(String backend) {
+        ClusterState state = metadata.state();
+        return state.members().values().stream()
+                                .filter(member -> member.backend().equals(backend) && !state.hasLeft(member.name()))
+                                .count()
+                        < state.backend(backend).quorum()
+                && !state.isInUse(backend);
+    }
+
+    private void judge(String backend, StallTimer progress, boolean queued) {
+        Duration stalled = progress.stalled();
+        Duration limit = slowWaitOn(backend);
+        // One limit for the backend that it was on, and one for another that it may have tried.
+        if (stalled.compareTo(limit) >= 0 && progress.unreleased().compareTo(limit.multipliedBy(2)) >= 0) {
+            progress.strand();
+        }
+        boolean isLate = progress.oldestWait().compareTo(limit) >= 0;
+        boolean isDead = isLate
+                ? stalled.compareTo(limit) >= 0
+                : stalled.compareTo(timings.linkSilence().plus(allowanceFor(backend))) >= 0
+                        && !contacts.reaches(backend);
+        if (stalled.compareTo(timings.backendSilence()) >= 0 || (isDead && hasRefuge(backend, Standing.PROBATION))) {
+            suspect(backend, "has stopped answering");
+        } else if (isLate
+                && progress.oldestWait().compareTo(timings.lateAppend()) >= 0
+                && !queued
+                && hasRefuge(backend, Standing.TRUSTED)) {
+            // Never for one on probation, or shards would go to and fro between two slow backends.
+            suspect(backend, "is slow");
+        }
+    }
+
+    /**
+     * The wait at which shards leave a backend, and below which they return. A store that is always slow is not left for being
+     * so, nor is a backend for the {@link Jitter} of busy nodes. Otherwise it gets the least time.
+     */
+    private Duration slowWaitOn(String backend) {
+        long leastNs = timings.slowAppend().toNanos();
+        long excessNs = usualWaitsNs.getOrDefault(backend, 0L) - leastNs / ORDINARY_DIVISOR;
+        long extraNs = Math.max(EXCESS_FACTOR * excessNs, allowanceFor(backend).toNanos());
+        return Duration.ofNanos(
+                Math.min(leastNs + extraNs, timings.backendSilence().toNanos()));
+    }
+
+    private Suspicion suspicionOf(String distrusted) {
+        return Objects.requireNonNull(suspicions.get(distrusted));
+    }
+
+    private Duration allowanceFor(String backend) {
+        return contacts.jitterOf(backend).allowance();
+    }
+
+    private Duration longestProbeOf(String backend) {
+        return timings.backendSilence().plus(allowanceFor(backend));
+    }
+
+    private boolean hasRefuge(String from, Standing worst) {
+        return metadata.state().backends().values().stream()
+                .anyMatch(other -> !other.name().equals(from)
+                        && mayFallBackTo(other)
+                        && standingOf(other.name()).compareTo(worst) <= 0
+                        && contacts.reaches(other.name()));
+    }
+
+    private void suspect(String backend, String why) {
+        if (health.trusts(backend)) {
+            LOG.warn("backend '{}' {}; shards leave it if another one answers", backend, why);
+            suspicions.put(
+                    backend,
+                    new Suspicion(loop, contacts.jitterOf(backend).hasHiccups() || !contacts.reaches(backend)));
+        }
+        health.suspect(backend, why);
+    }
+
+    /**
+     * A slow answer shows that the backend is better than nothing, and starts its probation again. A failure counts only
+     * if it lasts for as long as a shard would have stayed.
+     */
+    private CompletableFuture<?> probeSuspect(String backend) {
+        long startNs = loop.awakeNs();
+        return loop.retry(timings.knockGap(), () -> !loop.hasBeenAwake(startNs, slowWaitOn(backend)), () -> {
+                    long lostNs = loop.awakeNs() - startNs;
+                    return probe(backend, longestProbeOf(backend)).thenApply(took -> took.plusNanos(lostNs));
+                })
+                .thenAccept(took -> {
+                    if (!health.trusts(backend)
+                            && !suspicionOf(backend).passes(took, slowWaitOn(backend))
+                            && hasRefuge(backend, Standing.TRUSTED)) {
+                        health.suspect(backend, "is slow");
+                    }
+                });
+    }
+
+    /** Appends and reads, and returns how long the append took. A writer with no shard to try it with stores nothing, and returns 0. */
+    public CompletableFuture<Duration> probe(String backend, Duration limit) {
+        List<ShardLog> logs = shards.all().stream()
+                .map(OwnedShard::log)
+                .filter(Objects::nonNull)
+                .toList();
+        if (logs.isEmpty()) {
+            return probeDry(backend, limit);
+        }
+        SegmentId spare = logs.get(loop.random().nextInt(Math.min(logs.size(), PROBING_SHARDS)))
+                .newSegmentId();
+        // The spare segment dies if its shard links or moves meanwhile, which says nothing of the backend. The next try
+        // has only the time that is left, or a shard that links often would keep a silent backend from failing a probe.
+        long startNs = loop.nowNs();
+        return Probe.run(loop, backends.apply(backend), spare, limit)
+                .exceptionallyCompose(failure ->
+                        metadata.state().shard(spare.shard()).chain().fate(spare) instanceof Fate.Dead
+                                        && !Failure.of(failure).isTransient()
+                                ? probe(
+                                        backend,
+                                        Duration.ofNanos(Math.max(0, limit.toNanos() - (loop.nowNs() - startNs))))
+                                : failedFuture(failure));
+    }
+
+    public CompletableFuture<Duration> probeDry(String backend, Duration limit) {
+        return contacts.reaches(backend)
+                ? Probe.runDry(loop, backends.apply(backend), limit)
+                : failedFuture(Failure.retryable("too few of its servers answer"));
+    }
+}

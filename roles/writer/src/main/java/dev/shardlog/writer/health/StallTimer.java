@@ -1,0 +1,107 @@
+package dev.shardlog.writer.health;
+
+import dev.shardlog.log.OpenSegment;
+import dev.shardlog.log.ShardLog;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** For how long one shard has been waiting. It is sampled once a tick, on the clock that stands still in a pause. */
+public final class StallTimer {
+    /** The segment had been given this much by then. */
+    private record Sample(long length, long atNs) {}
+
+    /** A segment that has waited for so many ticks is late by any measure. */
+    private static final int MAX_SAMPLES = 256;
+
+    private final Loop loop;
+    private final ArrayDeque<Sample> unconfirmed = new ArrayDeque<>(0);
+    private @Nullable OpenSegment sampled;
+    private String awaited = "";
+    private long tail;
+    private long progressNs = Long.MIN_VALUE;
+    private long stalledSinceNs;
+    private long unreleasedSinceNs;
+    private long heldSinceNs;
+    private long nowNs;
+    private boolean stranded;
+
+    public StallTimer(Loop loop) {
+        this.loop = loop;
+    }
+
+    /**
+     * Returns whether the log's backend has made progress since the last tick.
+     *
+     * @param backend the one that the shard is waiting for, or the empty string
+     */
+    boolean sample(@Nullable ShardLog log, String backend) {
+        nowNs = loop.awakeNs();
+        OpenSegment segment = log == null ? null : log.current();
+        boolean released = log != null && log.tail() != tail;
+        boolean confirmed = segment != null && segment.progressNs() > progressNs;
+        if (backend.isEmpty() || !backend.equals(awaited) || released) {
+            stalledSinceNs = nowNs;
+            heldSinceNs = nowNs;
+        } else if (confirmed) {
+            stalledSinceNs = nowNs;
+        }
+        if (log == null || sampled == null || released || (backend.isEmpty() && log.unreleasedBytes() == 0)) {
+            unreleasedSinceNs = nowNs;
+            stranded = false;
+        }
+        boolean isSame = segment != null && segment.equals(sampled);
+        if (!isSame) {
+            unconfirmed.clear();
+        }
+        awaited = backend;
+        sampled = segment;
+        if (log != null && segment != null) {
+            tail = log.tail();
+            progressNs = Math.max(progressNs, segment.progressNs());
+            sample(segment);
+        }
+        return isSame && confirmed;
+    }
+
+    private void sample(OpenSegment segment) {
+        while (!unconfirmed.isEmpty() && unconfirmed.getFirst().length() <= segment.durableLength()) {
+            unconfirmed.removeFirst();
+            heldSinceNs = nowNs;
+        }
+        if (segment.isAwaited() && unconfirmed.size() < MAX_SAMPLES) {
+            unconfirmed.addLast(new Sample(segment.appendedLength(), nowNs));
+        }
+    }
+
+    /** For how long the awaited backend has made no progress, with this shard or with those queued before it. */
+    public Duration stalled() {
+        return Duration.ofNanos(nowNs - stalledSinceNs);
+    }
+
+    /** For how long the open segment's oldest unconfirmed block has been with it. */
+    Duration oldestWait() {
+        return Duration.ofNanos(
+                unconfirmed.isEmpty() ? 0 : nowNs - unconfirmed.getFirst().atNs());
+    }
+
+    /** For how long the awaited backend has kept this shard waiting, in however many segments. */
+    Duration held() {
+        return Duration.ofNanos(Math.max(nowNs - heldSinceNs, oldestWait().toNanos()));
+    }
+
+    /** Notes that the shard waits for no queue, and that a fallback has had its time. It holds until the next release. */
+    void strand() {
+        stranded = true;
+    }
+
+    public boolean isStranded() {
+        return stranded;
+    }
+
+    /** For how long the log has waited and released nothing, on whichever backends. */
+    public Duration unreleased() {
+        return Duration.ofNanos(nowNs - unreleasedSinceNs);
+    }
+}

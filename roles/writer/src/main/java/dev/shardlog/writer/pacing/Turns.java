@@ -1,0 +1,105 @@
+package dev.shardlog.writer.pacing;
+
+import dev.shardlog.protocol.Append.Verdict;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
+import dev.shardlog.writer.intake.WriteBudget;
+import dev.shardlog.writer.shard.OwnedShard;
+import dev.shardlog.writer.shard.OwnedShards;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/** Gives turns to the producers in each shard's {@link TurnLine}, as the writer's memory and the indexers have room. */
+public final class Turns {
+    private static final Duration GAP = Duration.ofMillis(4);
+
+    /** Shared evenly between the shards. */
+    private static final int MOST_REMEMBERED = 1 << 16;
+
+    private final Loop loop;
+    private final OwnedShards shards;
+    private final WriteBudget budget;
+    private final FeedPacer pacer;
+    private final Trigger serve;
+
+    /** The one that was served longest ago is first, since those of a partition share its room. */
+    private final SequencedSet<OwnedShard> waitedFor = new LinkedHashSet<>();
+
+    private final Set<BacklogRoom> oldestIsNext = new HashSet<>();
+
+    public Turns(Loop loop, OwnedShards shards, WriteBudget budget, FeedPacer pacer) {
+        this.loop = loop;
+        this.shards = shards;
+        this.budget = budget;
+        this.pacer = pacer;
+        this.serve = new Trigger(loop, GAP, this::serveAll);
+    }
+
+    public void ask(OwnedShard shard, TurnLine.Waiting waiting) {
+        if (shard.line.size() >= MOST_REMEMBERED / shards.all().size()) {
+            waiting.waiter().refuse(waiting.place(), Verdict.OVERLOADED);
+            return;
+        }
+        boolean isFirst = !shard.line.hasAhead(waiting.small());
+        shard.line.add(waiting);
+        if (!isFirst || !serveOne(shard, true)) {
+            waitedFor.add(shard);
+            serve.request();
+        }
+    }
+
+    private void serveAll() {
+        budget.recountIfShort();
+        Map<BacklogRoom, ArrayDeque<OwnedShard>> rivals = new LinkedHashMap<>();
+        for (OwnedShard shard : waitedFor) {
+            boolean served = true;
+            while (served && shard.line.hasAhead(true)) {
+                served = serveOne(shard, false);
+            }
+            rivals.computeIfAbsent(shard.room, room -> new ArrayDeque<>()).addLast(shard);
+        }
+        rivals.forEach(this::serveFeeds);
+        waitedFor.removeIf(shard -> !shard.line.hasAhead(false));
+        oldestIsNext.retainAll(rivals.keySet());
+        if (!waitedFor.isEmpty()) {
+            serve.request();
+        }
+    }
+
+    /** Every other turn goes to the shard with the oldest writes, so a hot one keeps up. The rest go round, so none starves. */
+    private void serveFeeds(BacklogRoom room, ArrayDeque<OwnedShard> round) {
+        while (!round.isEmpty()) {
+            if (oldestIsNext.contains(room)
+                    && serveOne(
+                            Collections.min(round, Comparator.comparingLong(shard -> shard.line.firstFeedSinceNs())),
+                            false)) {
+                oldestIsNext.remove(room);
+            }
+            while (!round.isEmpty() && !serveOne(round.getFirst(), false)) {
+                round.removeFirst();
+            }
+            OwnedShard served = round.pollFirst();
+            if (served != null) {
+                round.addLast(served);
+                waitedFor.addLast(served);
+                oldestIsNext.add(room);
+            }
+        }
+    }
+
+    private boolean serveOne(OwnedShard shard, boolean atOnce) {
+        return shard.line.serve(
+                first -> budget.hasRoom(shard, first.request().bytes(), first.small())
+                        && pacer.takeRoom(shard, first, atOnce),
+                atOnce,
+                loop.nowNs());
+    }
+}

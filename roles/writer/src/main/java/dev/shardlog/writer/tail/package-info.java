@@ -1,0 +1,2 @@
+/** Serves readers the newest released batches. Start at {@code TailServer}. */
+package dev.shardlog.writer.tail;

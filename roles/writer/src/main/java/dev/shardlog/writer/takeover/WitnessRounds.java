@@ -1,0 +1,256 @@
+package dev.shardlog.writer.takeover;
+
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.backends.DurableEnds;
+import dev.shardlog.cluster.backends.Witness;
+import dev.shardlog.log.ShardLog;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Trigger;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has {@link Witness}es sync how far this writer's logs are durable, and then lets the logs release that much. One round serves all
+ * shards. It ends with the first of these:
+ *
+ * <ol>
+ *   <li>Most metadata members have synced, and so has this node. Every takeover hears one of those members.
+ *   <li>Two other nodes have, and not only members. Two of them have lasting disks, unless no further node with one answers.
+ *       Bundled stores may hold the write, and lose their notes with it. So the same must hold without them, unless no other node
+ *       answers. The rest are told only while the first rule is late.
+ *   <li>Some node has, and all others are silent. So writes need no node besides their writer and their backend.
+ * </ol>
+ */
+public final class WitnessRounds {
+    private static final int RECRUITS_AT_ONCE = 3;
+
+    private final Loop loop;
+    private final Network network;
+    private final Metadata metadata;
+    private final String self;
+    private final Witness own;
+    private final Trigger beginning;
+    private final Map<ShardLog, Long> durable = new LinkedHashMap<>();
+
+    /** The nodes whose last note failed or took too long, with the time when they were last told. */
+    private final Map<String, Long> silent = new HashMap<>();
+
+    /** When each node was sent the first note since it last answered in time. */
+    private final Map<String, Long> owing = new HashMap<>();
+
+    /** Those that ended the last round for which the usual witnesses were late. They are told at once. */
+    private Set<String> standIns = Set.of();
+
+    private boolean underWay;
+
+    public WitnessRounds(Loop loop, Network network, Metadata metadata, String self, Witness own) {
+        this.loop = loop;
+        this.network = network;
+        this.metadata = metadata;
+        this.self = self;
+        this.own = own;
+        this.beginning = new Trigger(loop, Duration.ZERO, this::begin);
+    }
+
+    /** Calls {@link ShardLog#witnessed} later, with this position or a higher one. */
+    public void add(ShardLog log, long position) {
+        durable.put(log, position);
+        beginning.request();
+    }
+
+    private void begin() {
+        if (!underWay && !durable.isEmpty()) {
+            underWay = true;
+            // What was found before a lull says nothing of how a node is now.
+            Predicate<Long> isOld = ns -> loop.hasBeenAwake(ns, loop.timings().backendSilence());
+            silent.values().removeIf(isOld);
+            owing.values().removeIf(isOld);
+            findSilent();
+            Round round = new Round(new LinkedHashMap<>(durable));
+            durable.clear();
+            round.start();
+        }
+    }
+
+    private void findSilent() {
+        owing.forEach((name, sinceNs) -> {
+            if (loop.hasBeenAwake(sinceNs, loop.timings().witnessSilence())) {
+                silent.putIfAbsent(name, sinceNs);
+            }
+        });
+    }
+
+    private boolean isUsual(Member node) {
+        return node.role() == Role.METADATA || node.name().equals(self);
+    }
+
+    private static boolean hasLastingDisk(Member node) {
+        return node.role() == Role.METADATA || node.role().storesData();
+    }
+
+    private static boolean mayHoldCopy(Member node) {
+        return node.role() == Role.OBJECT_STORE;
+    }
+
+    private boolean isSilent(Member node) {
+        return silent.containsKey(node.name());
+    }
+
+    private final class Round {
+        private final Map<ShardLog, Long> positions;
+        private final byte[] ends;
+        private final List<Member> nodes = Witness.allIn(metadata.state());
+        private final long beganNs = loop.awakeNs();
+        /** When each node was first told. */
+        private final Map<String, Long> told = new HashMap<>();
+
+        private final Set<String> synced = new HashSet<>();
+        private Loop.@Nullable Timer timer;
+        private boolean over;
+
+        Round(Map<ShardLog, Long> positions) {
+            this.positions = positions;
+            DurableEnds all = new DurableEnds();
+            positions.forEach((log, position) -> all.raise(log.shard(), new DurableEnds.End(log.epoch(), position)));
+            this.ends = all.encode();
+        }
+
+        void start() {
+            timer = loop.schedule(loop.timings().witnessHedge(), this::recruit);
+            nodes.stream()
+                    .filter(node -> isSilent(node) ? isDueAgain(node) : isUsual(node) || standIns.contains(node.name()))
+                    .toList()
+                    .forEach(this::tell);
+        }
+
+        private boolean isDueAgain(Member node) {
+            return loop.hasBeenAwake(
+                    silent.getOrDefault(node.name(), beganNs), loop.timings().knockGap());
+        }
+
+        private void tell(Member node) {
+            String name = node.name();
+            long sentNs = loop.awakeNs();
+            told.putIfAbsent(name, sentNs);
+            owing.putIfAbsent(name, sentNs);
+            silent.replace(name, sentNs);
+            CompletableFuture<Done> noted = name.equals(self)
+                    ? own.note(ends)
+                    : network.call(
+                            node.address(),
+                            new Witness.Note(name, ends),
+                            loop.timings().witnessCall());
+            loop.when(
+                    noted,
+                    done -> {
+                        synced.add(name);
+                        if (!loop.hasBeenAwake(sentNs, loop.timings().witnessSilence())) {
+                            silent.remove(name);
+                            owing.remove(name);
+                        }
+                        judge();
+                    },
+                    failure -> {
+                        // A call that is older says nothing of how the node is now.
+                        if (!loop.hasBeenAwake(sentNs, loop.timings().witnessSilence())) {
+                            silent.putIfAbsent(name, sentNs);
+                            judge();
+                        }
+                    });
+        }
+
+        /** Tells more nodes, and the silent ones again, since a note may have been lost. */
+        private void recruit() {
+            timer = loop.schedule(loop.timings().witnessHedge(), this::recruit);
+            // An answer to an earlier round does not settle what a node owes to this one.
+            told.forEach((name, sentNs) -> {
+                if (!synced.contains(name)) {
+                    owing.putIfAbsent(name, sentNs);
+                }
+            });
+            findSilent();
+            nodes.stream()
+                    .filter(node -> !synced.contains(node.name()))
+                    .filter(node -> isSilent(node) ? isDueAgain(node) : !told.containsKey(node.name()))
+                    .sorted(Comparator.comparingLong((Member node) -> silent.getOrDefault(node.name(), Long.MIN_VALUE))
+                            .thenComparing(node -> !node.up())
+                            .thenComparing(node -> !hasLastingDisk(node))
+                            .thenComparing(WitnessRounds::mayHoldCopy)
+                            .thenComparing(Member::role))
+                    .limit(Math.max(RECRUITS_AT_ONCE, told.size() / 2))
+                    .toList()
+                    .forEach(this::tell);
+            judge();
+        }
+
+        private void judge() {
+            if (!over && (hasUsualOnes() || hasStandIns() || isEveryOtherSilent())) {
+                finish();
+            }
+            if (!standIns.isEmpty()
+                    && hasUsualOnes()
+                    && !loop.hasBeenAwake(beganNs, loop.timings().witnessHedge())) {
+                standIns = Set.of();
+            }
+        }
+
+        private boolean hasUsualOnes() {
+            return synced.contains(self) && 2 * Witness.membersAmong(othersSynced(nodes)) > Witness.membersAmong(nodes);
+        }
+
+        private boolean hasStandIns() {
+            List<Member> withoutCopy =
+                    nodes.stream().filter(node -> !mayHoldCopy(node)).toList();
+            return hasStandInsAmong(nodes)
+                    && (hasStandInsAmong(withoutCopy) || withoutCopy.stream().allMatch(this::hasSyncedOrIsSilent));
+        }
+
+        private boolean hasStandInsAmong(List<Member> candidates) {
+            List<Member> others = othersSynced(candidates);
+            return others.size() >= 2
+                    && Witness.membersAmong(others) < others.size()
+                    && (others.stream().filter(WitnessRounds::hasLastingDisk).count() >= 2
+                            || candidates.stream()
+                                    .filter(WitnessRounds::hasLastingDisk)
+                                    .allMatch(this::hasSyncedOrIsSilent));
+        }
+
+        private boolean hasSyncedOrIsSilent(Member node) {
+            return synced.contains(node.name()) || isSilent(node);
+        }
+
+        private List<Member> othersSynced(List<Member> candidates) {
+            return candidates.stream()
+                    .filter(node -> synced.contains(node.name()) && !node.name().equals(self))
+                    .toList();
+        }
+
+        private boolean isEveryOtherSilent() {
+            return !synced.isEmpty() && nodes.stream().allMatch(this::hasSyncedOrIsSilent);
+        }
+
+        private void finish() {
+            over = true;
+            underWay = false;
+            standIns = Set.copyOf(synced);
+            if (timer != null) {
+                timer.cancel();
+            }
+            positions.forEach(ShardLog::witnessed);
+            beginning.request();
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package dev.shardlog.simulator.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.simulator.jobs.JobScene;
+import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.SimBucket;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A deletion's version is forgotten after 60 s in which its shard took writes, however often that changes hands. */
+class DeletionAgeTest {
+    private final JobScene scene = new JobScene(1, Duration.ofHours(1));
+
+    DeletionAgeTest() {
+        scene.ask("PUT /shop/_doc/a?version_type=external&version=50", "{'stock':1}");
+        scene.ask("DELETE /shop/_doc/a?version_type=external&version=100", "");
+    }
+
+    private int putOlderVersion() {
+        return scene.tryTo("PUT /shop/_doc/a?version_type=external&version=70", "{'stock':2}")
+                .status();
+    }
+
+    private void restartWriters() {
+        scene.cluster.names(Role.WRITER).forEach(scene.cluster::reboot);
+        scene.world.runFor(Duration.ofSeconds(1));
+        scene.cluster.awaitGreen();
+    }
+
+    @Test
+    void itAgesAcrossTakeovers() {
+        for (int round = 0; round < 3; round++) {
+            scene.world.runFor(Duration.ofSeconds(16));
+            assertThat(putOlderVersion()).isEqualTo(409);
+            restartWriters();
+        }
+        scene.world.runFor(Duration.ofSeconds(13));
+        assertThat(putOlderVersion()).isEqualTo(201);
+    }
+
+    private void killBackendsFor(Duration outage) {
+        scene.cluster
+                .names(Role.BROKER, Role.OBJECT_LOG)
+                .forEach(name -> scene.cluster.node(name).kill());
+        scene.world.runFor(outage);
+        scene.cluster.names(Role.BROKER, Role.OBJECT_LOG).forEach(scene.cluster::reboot);
+    }
+
+    private void assertItHasMostOfItsTimeLeft() {
+        assertThat(putOlderVersion()).isEqualTo(409);
+        scene.world.runFor(Duration.ofSeconds(45));
+        assertThat(putOlderVersion()).isEqualTo(409);
+        scene.world.runFor(Duration.ofSeconds(16));
+        assertThat(putOlderVersion()).isEqualTo(201);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deadBackendsDoNotAgeIt(boolean writersRestart) {
+        killBackendsFor(Duration.ofSeconds(70));
+        if (writersRestart) {
+            restartWriters();
+        }
+        assertItHasMostOfItsTimeLeft();
+    }
+
+    @Test
+    void backendsThatAnswerButConfirmNothingDoNotAgeIt() {
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).pause());
+        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
+        scene.http.sendTo("writer-1", "PUT /shop/_doc/a?version_type=external&version=60", "{}", null, answer -> {});
+        scene.world.runFor(Duration.ofSeconds(70));
+        outage.lift();
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).resume());
+        assertItHasMostOfItsTimeLeft();
+    }
+
+    @Test
+    void anIdleShardsDeadBrokersDoNotAgeItThoughAServiceAnswers() {
+        assertAnIdleOutageDoesNotAgeIt();
+    }
+
+    @Test
+    @KnownBug(id = "wrong-892", failsWith = "the older version after the outage")
+    void anIdleShardsDeadBucketDoesNotAgeIt() {
+        assertThat(scene.tryTo("POST /_log/switch", "{'to':'objects'}").status())
+                .isEqualTo(202);
+        scene.world.runFor(Duration.ofSeconds(2));
+        assertAnIdleOutageDoesNotAgeIt();
+    }
+
+    private void assertAnIdleOutageDoesNotAgeIt() {
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).pause());
+        SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
+        scene.world.runFor(Duration.ofSeconds(70));
+        outage.lift();
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).resume());
+
+        assertThat(putOlderVersion()).as("the older version after the outage").isEqualTo(409);
+        assertItHasMostOfItsTimeLeft();
+    }
+
+    @Test
+    void aPauseOfEveryNodeDoesNotAgeIt() {
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).pause());
+        scene.world.runFor(Duration.ofSeconds(70));
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).resume());
+        assertItHasMostOfItsTimeLeft();
+    }
+
+    @Test
+    @KnownBug(id = "wrong-672", failsWith = "the deletion is forgotten")
+    void itAgesWhileTheShardIsIdleBeforeATakeover() {
+        scene.world.runFor(Duration.ofSeconds(70));
+        restartWriters();
+        assertThat(putOlderVersion()).as("the deletion is forgotten").isEqualTo(201);
+    }
+}

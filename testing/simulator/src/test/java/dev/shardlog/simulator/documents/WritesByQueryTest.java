@@ -1,0 +1,130 @@
+package dev.shardlog.simulator.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.query.messages.PinMessages;
+import dev.shardlog.simulator.Http;
+import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.testkit.Wires;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** A write by query meets a feed that changes its documents, and a switch of every shard. */
+class WritesByQueryTest {
+    private static final int PRODUCTS = 400;
+
+    private final World world = new World(1);
+    private final SimCluster cluster =
+            new SimCluster(world, new SimCluster.Shape(4, 3, 1, 2, 3, 1, 2, Duration.ofDays(1)), SimCluster.BROKERS);
+    private final Http http;
+
+    WritesByQueryTest() {
+        cluster.awaitGreen();
+        http = new Http(cluster, "shop");
+        ask("POST /shop/_bulk?refresh", bulk(1, 0));
+    }
+
+    /** Gives every so many products this stock. */
+    private static String bulk(int every, int stock) {
+        return IntStream.range(0, PRODUCTS / every)
+                .mapToObj(n -> "{'index':{'_id':'p" + n * every + "'}}\n{'stock':" + stock + "}\n")
+                .collect(Collectors.joining());
+    }
+
+    private CompletableFuture<Http.Answer> send(String node, String route, String body) {
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        http.sendTo(node, route, body.replace('\'', '"'), null, answer::complete);
+        return answer;
+    }
+
+    private JsonNode ask(String route, String body) {
+        Http.Answer answer = world.await(send("writer-2", route, body));
+        assertThat(answer.status()).as("%s", answer).isBetween(200, 202);
+        return answer.json();
+    }
+
+    private Http.Answer whileHalfAreRestocked(String route, String body) {
+        CompletableFuture<Http.Answer> job = send("writer-1", route, body);
+        world.runFor(Duration.ofMillis(40));
+        ask("POST /_log/switch", "{'to':'objects'}");
+        assertThat(ask("POST /shop/_bulk", bulk(2, 5)).get("errors").booleanValue())
+                .isFalse();
+        world.runUntil(
+                Duration.ofSeconds(10),
+                "the switch",
+                () -> cluster.state().shards().stream()
+                        .allMatch(shard -> shard.backend().equals("objects")));
+        assertThat(job).isNotDone();
+        return world.await(job);
+    }
+
+    private int count(String index, int stock) {
+        ask("POST /" + index + "/_refresh", "");
+        return ask("GET /" + index + "/_count?q=stock:" + stock, "")
+                .get("count")
+                .intValue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"delete, deleted, 0", "update, updated, 200"})
+    void noLaterWriteIsUndoneAndNoOtherMatchIsMissed(String verb, String counter, int soldOut) {
+        JsonNode answer = whileHalfAreRestocked(
+                        "POST /shop/_" + verb + "_by_query?q=stock:0&scroll_size=8&conflicts=proceed", "")
+                .json();
+        assertThat(answer.get("version_conflicts").intValue())
+                .isPositive()
+                .isEqualTo(PRODUCTS - answer.get(counter).intValue());
+        assertThat(count("shop", 5)).isEqualTo(PRODUCTS / 2);
+        assertThat(count("shop", 0)).isEqualTo(soldOut);
+    }
+
+    @Test
+    void manyAtOnceTakeTurnsForTheMemoryOfTheirPages() {
+        Set<String> reading = new HashSet<>();
+        Wires.Rule slow = world.wires()
+                .hold(message -> message.request() instanceof PinMessages.Open open
+                        && (reading.add(open.key()) || reading.contains(open.key())));
+        List<CompletableFuture<Http.Answer>> jobs = IntStream.range(0, 12)
+                .mapToObj(n -> send("writer-1", "POST /shop/_update_by_query?q=_id:p" + n, ""))
+                .toList();
+        world.runFor(Duration.ofMillis(500));
+        assertThat(reading).hasSizeBetween(1, 2);
+
+        slow.lift();
+        assertThat(jobs)
+                .allSatisfy(
+                        job -> assertThat(world.await(job).json().get("updated").intValue())
+                                .isOne());
+    }
+
+    @Test
+    void aReindexCopiesEachDocumentOnceAsItWasAtTheStart() {
+        JsonNode answer = whileHalfAreRestocked(
+                        "POST /_reindex", "{'source':{'index':'shop','size':8},'dest':{'index':'copy'}}")
+                .json();
+        assertThat(answer.get("created").intValue()).isEqualTo(PRODUCTS);
+        assertThat(answer.get("updated").intValue()).isZero();
+        assertThat(count("copy", 0)).isEqualTo(PRODUCTS);
+    }
+
+    @Test
+    void byDefaultTheFirstPageWithAConflictIsTheLast() {
+        CompletableFuture<Http.Answer> job =
+                send("writer-1", "POST /shop/_delete_by_query?q=stock:0&scroll_size=2", "");
+        world.runFor(Duration.ofMillis(40));
+        ask("POST /shop/_bulk", bulk(1, 5));
+        assertThat(world.await(job).status()).isEqualTo(409);
+        assertThat(job.join().json().get("failures")).hasSizeBetween(1, 2);
+        assertThat(count("shop", 5)).isEqualTo(PRODUCTS);
+    }
+}

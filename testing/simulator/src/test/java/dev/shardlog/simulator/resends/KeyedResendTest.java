@@ -1,0 +1,98 @@
+package dev.shardlog.simulator.resends;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.simulator.Http;
+import dev.shardlog.simulator.SimCluster;
+import dev.shardlog.simulator.jobs.JobScene;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A resend under an idempotency key gets its first answer. */
+class KeyedResendTest {
+    private final JobScene scene = new JobScene(1, Duration.ofHours(1));
+
+    @ParameterizedTest
+    @ValueSource(strings = {"plain/_doc/%d", "shop/_doc/%d", "shop/_doc/%d?if_seq_no=0&if_primary_term=1"})
+    void aClaimThatCannotBeReadFailsNoLoggedWrite(String path) {
+        scene.ask("PUT /plain", "");
+        scene.ask("PUT /v1", "{'aliases':{'shop':{}}}");
+        IntStream.range(0, 8).forEach(number -> scene.ask("PUT /shop/_doc/" + number, "{}"));
+        List<JsonNode> first = sendAll(path);
+        assertThat(first).anyMatch(answer -> answer.has("_version"));
+        scene.cluster.reboot("writer-2");
+        scene.cluster.awaitGreen();
+        scene.switchTo(SimCluster.OBJECTS);
+        scene.world.runFor(Duration.ofSeconds(5));
+        scene.cluster.names(Role.BROKER).forEach(scene.cluster::turnOff);
+
+        assertThat(sendAll(path)).isEqualTo(first);
+    }
+
+    @Test
+    void anAliasThatIsAddedMeanwhileChangesNoTerm() {
+        JsonNode first = send("plain/_doc/%d", 0);
+        scene.ask("PUT /plain/_alias/shop", "");
+
+        assertThat(send("plain/_doc/%d", 0).required("_primary_term"))
+                .as("the resend's term")
+                .isEqualTo(first.required("_primary_term"));
+        JsonNode later = send("plain/_doc/%d", 1);
+        assertThat(later.required("_primary_term"))
+                .isNotEqualTo(first.required("_primary_term"))
+                .isEqualTo(scene.ask("GET /plain/_doc/1", "").required("_primary_term"));
+        assertThat(send("plain/_doc/%d", 1)).isEqualTo(later);
+    }
+
+    @Test
+    void aChangeOfTheReplicasChangesNoAnswer() {
+        JsonNode first = send("plain/_doc/%d", 0);
+
+        scene.ask("PUT /_log/settings", "{'replicas':'1'}");
+        scene.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(scene.cluster.state().layout().replicasOf(0)).hasSize(1);
+        assertThat(send("plain/_doc/%d", 0)).isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"plain,shop", "v2,plain"})
+    void anAliasThatComesAfterTheIndexWasDeletedChangesNoTerm(String index, String alias) {
+        JsonNode first = send("plain/_doc/%d", 0);
+
+        scene.ask("DELETE /plain", "");
+        scene.ask("PUT /" + index, "{'aliases':{'" + alias + "':{}}}");
+
+        assertThat(send("plain/_doc/%d", 0)).isEqualTo(first);
+    }
+
+    @Test
+    void anAliasThatTakesTheNameMeanwhileChangesNoTerm() {
+        JsonNode first = send("plain/_doc/%d", 0);
+        scene.ask("PUT /v2", "");
+
+        scene.ask(
+                "POST /_aliases",
+                "{'actions':[{'remove_index':{'index':'plain'}},{'add':{'index':'v2','alias':'plain'}}]}");
+
+        assertThat(send("plain/_doc/%d", 0)).isEqualTo(first);
+    }
+
+    private List<JsonNode> sendAll(String path) {
+        return IntStream.range(0, 8).mapToObj(number -> send(path, number)).toList();
+    }
+
+    private JsonNode send(String path, int number) {
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        scene.http.sendTo("writer-2", "PUT /" + path.formatted(number), "{}", "order-" + number, answer::complete);
+        return scene.world.await(answer).json();
+    }
+}

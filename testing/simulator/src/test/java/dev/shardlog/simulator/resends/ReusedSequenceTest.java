@@ -1,0 +1,163 @@
+package dev.shardlog.simulator.resends;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.shardlog.client.Router;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.simulator.StoppedCluster;
+import dev.shardlog.simulator.names.AliasScene;
+import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.World;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A producer sends other content under a sequence that it has used. */
+class ReusedSequenceTest {
+    private static final int SHARDS = 6;
+
+    private final AliasScene scene = new AliasScene(1);
+    private final Router gateway = scene.gateway("gateway");
+    private final ProducerId producer = ProducerId.issue(scene.app);
+    private final Write first = writeTo(0);
+    private final Write second = writeTo(1);
+    private StoppedCluster away;
+
+    private Write writeTo(int shard) {
+        return scene.writes("stock", 200).stream()
+                .filter(write -> write.shard(SHARDS) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<Ack> append(Write... writes) {
+        return append(1, writes);
+    }
+
+    private List<Ack> append(long sequence, Write... writes) {
+        return scene.world.await(scene.persist(
+                () -> gateway.appendNumbered(producer, sequence, List.of(writes), Duration.ofSeconds(2))));
+    }
+
+    private void assertConflict(Write... writes) {
+        assertThat(catchThrowable(() -> append(writes)))
+                .as("the refusal of other content")
+                .isInstanceOfSatisfying(
+                        Failure.class, refusal -> assertThat(refusal.kind()).isEqualTo(Failure.Kind.CONFLICT));
+    }
+
+    @Test
+    void aRequestThatSharesOneShardsPartWithTheFirstIsAConflict() {
+        List<Ack> acks = append(first, second);
+
+        assertConflict(first);
+        assertConflict(second, first);
+        assertConflict(first, second, writeTo(2));
+        assertThat(append(first, second)).isEqualTo(acks);
+    }
+
+    @Test
+    void aShardsNextOwnerStillTellsAPartFromTheWhole() {
+        List<Ack> acks = append(first, second);
+
+        // The first takeover reads the entry, and the second a checkpoint.
+        for (int takeover = 0; takeover < 2; takeover++) {
+            scene.cluster.reboot(scene.cluster.state().shard(0).owner());
+            scene.cluster.awaitGreen();
+            assertConflict(first);
+            assertThat(append(first, second)).isEqualTo(acks);
+        }
+    }
+
+    @Test
+    void aResendCompletesARequestWhoseFirstPartWasLoggedWithNoHash() {
+        Entry old = Entry.of(0, List.of(first));
+        old.number(producer, 1, 0);
+        ByteBuffer bytes = ByteBuffer.allocate(old.size());
+        old.copyTo(bytes);
+        Append.Answers logged = scene.world.await(scene.app
+                .network()
+                .call(
+                        World.addressOf(scene.cluster.state().shard(0).owner()),
+                        new Append(bytes.array(), 0),
+                        Duration.ofSeconds(2)));
+
+        assertThat(append(first, second)).hasSize(2).startsWith(new Ack(0, logged.position(0), logged.timestamp(0)));
+        assertThat(scene.readLog()).hasSize(2);
+    }
+
+    @Test
+    void aRequestThatSharesNoShardWithTheFirstIsAConflict() {
+        List<Ack> acks = append(first);
+
+        assertConflict(second);
+
+        assertThat(append(first)).isEqualTo(acks);
+        assertThat(scene.readLog()).hasSize(1);
+    }
+
+    @Test
+    void anEarlierSequenceIsAConflictInEveryShard() {
+        append(2, first);
+
+        assertConflict(second);
+    }
+
+    @Test
+    void aLateCopyStillGetsItsAcksAfterALaterRequestToAnotherShard() {
+        List<Ack> acks = append(first);
+        append(2, second);
+
+        assertThat(append(first)).isEqualTo(acks);
+    }
+
+    @Test
+    void aShardThatIsAwayHoldsUpNoOtherAndIsAskedAgainOnceItIsBack() {
+        append(first);
+        Write elsewhere = loseTheFirstShard();
+
+        long startNs = scene.app.nowNs();
+        LongStream.rangeClosed(2, 21).forEach(sequence -> append(sequence, elsewhere));
+        assertThat(Duration.ofNanos(scene.app.nowNs() - startNs)).isLessThan(Duration.ofSeconds(2));
+
+        requireNonNull(away).start();
+        scene.cluster.awaitGreen();
+        append(22, first);
+        assertThatThrownBy(() -> append(22, elsewhere)).hasMessageContaining("other content");
+    }
+
+    @Test
+    @KnownBug(id = "wrong-35", failsWith = "the refusal of other content")
+    void otherContentIsAConflictWhileEveryShardOfTheFirstUseIsAway() {
+        append(first);
+
+        assertConflict(loseTheFirstShard());
+    }
+
+    /** Without the metadata, no writer takes it over. Returns a write to a shard that is left. */
+    private Write loseTheFirstShard() {
+        List<Shard> shards = scene.cluster.state().shards();
+        String owner = shards.getFirst().owner();
+        List<String> names = new ArrayList<>(scene.cluster.names(Role.METADATA));
+        names.add(owner);
+        away = new StoppedCluster(scene.cluster, names);
+        return writeTo(shards.stream()
+                .filter(shard -> !shard.owner().equals(owner))
+                .findFirst()
+                .orElseThrow()
+                .number());
+    }
+}
