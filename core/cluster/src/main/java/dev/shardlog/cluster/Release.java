@@ -16,8 +16,8 @@ public record Release(int format, Map<Class<? extends Command>, Integer> command
     /** That of all that releases up to 0.4.0 stored. */
     public static final int FIRST_FORMAT = 1;
 
-    /** That of 0.6.0, which runs beside no earlier release. Any command raises a cluster to it, so no code asks for it. */
-    public static final int LEAST_FORMAT = 3;
+    /** That of 0.7.0, which runs beside no earlier release. Any command raises a cluster to it, so no code asks for it. */
+    public static final int LEAST_FORMAT = 4;
 
     public static final Release CURRENT = new Release(LEAST_FORMAT, Map.of());
 

@@ -21,8 +21,8 @@ public record LogRecord(long position, long timestamp, Write write, int rules, l
     /** The rules that 0.6.0 brought. Each place that asks for them says what they changed. */
     public static final int FIFTH_RULES = 5;
 
-    /** The newest rules that this release knows. */
-    public static final int LATEST_RULES = FIFTH_RULES;
+    /** The newest rules that this release knows. Each change that they brought has a name of its own above. */
+    public static final int LATEST_RULES = 6;
 
     /** A record under the latest rules. */
     public LogRecord(long position, long timestamp, Write write) {

@@ -114,7 +114,7 @@ final class OldLogTest {
         rig.settle();
 
         assertThatThrownBy(() -> MemberStore.read(rig.nodes[0].disk(), new Release(Release.FIRST_FORMAT, Map.of())))
-                .hasMessageContaining("this cluster is at format 3");
+                .hasMessageContaining("this cluster is at format 4");
     }
 
     @Test

@@ -84,7 +84,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ReleaseCommand.class
         })
 public final class Shardlog {
-    static final String VERSION = "0.6.0";
+    static final String VERSION = "0.7.0";
 
     private Shardlog() {}
 
