@@ -21,6 +21,9 @@ public record LogRecord(long position, long timestamp, Write write, int rules, l
     /** The rules that 0.6.0 brought. Each place that asks for them says what they changed. */
     public static final int FIFTH_RULES = 5;
 
+    /** From these on, a write without conditions also leaves and heeds the version of a deletion. */
+    public static final int EVERY_DELETION_RULES = 6;
+
     /** The newest rules that this release knows. Each change that they brought has a name of its own above. */
     public static final int LATEST_RULES = 6;
 
