@@ -117,7 +117,7 @@ final class Caller extends Connection {
     private void admit(Response response) {
         far = handshake.zone().differsFrom(response.zone());
         try {
-            Handshake.checkProtocol(response.protocol(), response.node());
+            Handshake.checkProtocol(response.protocol());
             if (response.node() && Tls.isAnonymous(channel())) {
                 throw new Failure(Failure.Kind.DENIED, "a node needs a certificate from the cluster's authority");
             }

@@ -6,6 +6,7 @@ import dev.shardlog.runtime.Failure;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -28,13 +29,14 @@ final class Handshake {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /**
-     * Rises only when two releases cannot talk at all. Releases up to 0.2.0 send none, which reads as 0, and they can
-     * still read the failure that says so.
+     * Rises with every release whose messages an earlier one cannot follow. Nodes and clients share it, so that neither is
+     * admitted only to fail later. Releases up to 0.2.0 send none, which reads as 0, and they can still read their refusal.
      */
-    static final int PROTOCOL = 4;
+    static final int PROTOCOL = 5;
 
-    /** That of 0.5.0, whose nodes cannot run beside later ones, and whose clients still can. */
-    private static final int LEAST_CLIENT_PROTOCOL = 3;
+    /** The releases of each earlier protocol. */
+    private static final List<String> EARLIER_RELEASES =
+            List.of("0.2.0 and earlier", "0.3.0", "0.4.0", "0.5.0", "0.6.0");
 
     record Challenge(int protocol, String clusterId, byte[] nonce, long zone) {}
 
@@ -66,13 +68,10 @@ final class Handshake {
     }
 
     /** Throws a {@code DENIED} failure if the other end is too old. The later of two releases decides. */
-    static void checkProtocol(int theirs, boolean isNode) {
-        if (isNode && theirs == LEAST_CLIENT_PROTOCOL) {
-            throw denied("a node of shardlog 0.5.0 cannot talk to later releases; stop and upgrade every node");
-        }
-        if (theirs < LEAST_CLIENT_PROTOCOL) {
+    static void checkProtocol(int theirs) {
+        if (theirs < PROTOCOL) {
             throw denied(
-                    "shardlog " + (theirs == 2 ? "0.4.0" : theirs == 1 ? "0.3.0" : "0.2.0 and earlier")
+                    "shardlog " + EARLIER_RELEASES.get(Math.max(0, theirs))
                             + " cannot talk to later releases; stop and upgrade every node, and build Java programs again on the new client");
         }
     }
@@ -81,7 +80,7 @@ final class Handshake {
         if (welcomedBy != null && (!welcomedBy.equals(challenge.clusterId()) || challenge.protocol() < PROTOCOL)) {
             throw Failure.unknown("it belongs to another cluster, or is of an earlier release");
         }
-        checkProtocol(challenge.protocol(), true);
+        checkProtocol(challenge.protocol());
         if (!credentials.isNode()) {
             return new Response(
                     PROTOCOL, false, new byte[0], credentials.token().getBytes(UTF_8), zone().tag());

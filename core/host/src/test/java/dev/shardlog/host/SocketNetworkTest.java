@@ -15,7 +15,6 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -311,7 +310,16 @@ class SocketNetworkTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, true, 0.3.0", "1, false, 0.3.0", "2, true, 0.4.0", "2, false, 0.4.0", "3, true, 0.5.0"})
+    @CsvSource({
+        "1, true, 0.3.0",
+        "1, false, 0.3.0",
+        "2, true, 0.4.0",
+        "2, false, 0.4.0",
+        "3, true, 0.5.0",
+        "3, false, 0.5.0",
+        "4, true, 0.6.0",
+        "4, false, 0.6.0"
+    })
     void aNodeOrClientOfAnEarlierProtocolIsRefusedByName(int protocol, boolean isNode, String release)
             throws IOException {
         try (Socket old =
@@ -322,19 +330,6 @@ class SocketNetworkTest {
         assertThatThrownBy(() -> new Handshake(NODE)
                         .respond(new Handshake.Challenge(protocol, "cluster", new byte[16], Zone.UNNAMED)))
                 .hasMessageContaining("shardlog " + release);
-    }
-
-    @Test
-    void aClientOfTheLastReleaseIsWelcome() throws IOException {
-        try (Socket old =
-                greet(address, new Handshake.Response(3, false, new byte[0], CLIENT_HELLO.proof(), Zone.UNNAMED))) {
-            DataInputStream frames = new DataInputStream(old.getInputStream());
-            frames.skipNBytes(frames.readInt());
-
-            assertThat(new String(frames.readNBytes(frames.readInt()), UTF_8))
-                    .contains("proof")
-                    .doesNotContain("DENIED");
-        }
     }
 
     private static Socket greet(Address to, Handshake.Response response) throws IOException {
