@@ -151,7 +151,7 @@ public final class ObjectLog {
         return new Fitness.Opinion(bucket.fault().orElse(null), harm.orElse(null));
     }
 
-    /** Keeps shards from falling back here. A service whose checks have yet to pass may not have met the rule. */
+    /** Sends shards and their history elsewhere. A service whose checks have yet to pass may not have met the rule. */
     private void recordExpiry(Bucket bucket) {
         boolean expires = bucket.expiry().isPresent();
         if (expiryRecorded.isDone() && (expires || bucket.fault().isEmpty())) {

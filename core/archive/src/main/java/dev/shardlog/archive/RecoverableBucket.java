@@ -110,6 +110,11 @@ public final class RecoverableBucket implements Bucket {
     }
 
     @Override
+    public Optional<String> unreadRules() {
+        return bucket.unreadRules();
+    }
+
+    @Override
     public Optional<String> fault() {
         return bucket.fault();
     }

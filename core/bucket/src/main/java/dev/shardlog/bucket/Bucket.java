@@ -72,8 +72,13 @@ public interface Bucket {
     /** Deletes up to 1,000 keys. Absent ones are no error. */
     CompletableFuture<Done> delete(List<String> keys);
 
-    /** The store's own words for a rule by which it will delete what was lately put or read, if it has named one. */
+    /** Words for a lifecycle rule that takes the cluster's objects away, or may, if the store has shown one. */
     default Optional<String> expiry() {
+        return Optional.empty();
+    }
+
+    /** Why the store's lifecycle rules are not known, unless they are. */
+    default Optional<String> unreadRules() {
         return Optional.empty();
     }
 
@@ -87,9 +92,15 @@ public interface Bucket {
         return Optional.empty();
     }
 
-    /** As {@link #expiry}, in words for an operator. */
+    /** Why the bucket cannot be trusted to keep an object, in words for an operator. */
     default Optional<String> expiryProblem() {
-        return expiry().map(rule -> "a lifecycle rule will delete the cluster's objects; remove it: " + rule);
+        return expiry().map(rule -> "a lifecycle rule will delete the cluster's objects; remove it: " + rule)
+                .or(() -> unreadRules().map(why -> "its lifecycle rules are unknown: " + why));
+    }
+
+    /** Why deletes leave something behind. That costs money and slows listings, but endangers nothing. */
+    default Optional<String> litter() {
+        return Optional.empty();
     }
 
     /**

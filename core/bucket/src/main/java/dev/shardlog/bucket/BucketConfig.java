@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param endpoints equivalent base URLs, such as one for each process of the bundled store
  * @param keys null to find credentials the usual AWS ways
  * @param trust who vouches for an {@code https} endpoint; null for the authorities that the JDK trusts
+ * @param isLifecycleChecked whether an operator answers for the lifecycle rules that nodes cannot read or understand
  * @param renewals gives the same bucket with its latest keys and trust; null if they never change
  */
 public record BucketConfig(
@@ -21,6 +22,7 @@ public record BucketConfig(
         String name,
         @Nullable Keys keys,
         @Nullable TrustManagerFactory trust,
+        boolean isLifecycleChecked,
         @Nullable Supplier<BucketConfig> renewals) {
     /** The name of the bundled store's bucket, and of its access key. */
     public static final String BUNDLED = "shardlog";
@@ -34,11 +36,11 @@ public record BucketConfig(
     }
 
     public BucketConfig(List<URI> endpoints, String region, String name, @Nullable Keys keys) {
-        this(endpoints, region, name, keys, null, null);
+        this(endpoints, region, name, keys, null, false, null);
     }
 
     public BucketConfig renewedBy(Supplier<BucketConfig> source) {
-        return new BucketConfig(endpoints, region, name, keys, trust, source);
+        return new BucketConfig(endpoints, region, name, keys, trust, isLifecycleChecked, source);
     }
 
     BucketConfig latest() {

@@ -50,7 +50,8 @@ final class BucketTrial {
         loop.random().nextBytes(contents);
         byte[] range = Arrays.copyOfRange(contents, RANGE_AT, RANGE_AT + RANGE_BYTES);
         String key = prefix + HexFormat.of().formatHex(contents);
-        return deleteLeftovers()
+        return bucket.learnRules()
+                .thenCompose(done -> deleteLeftovers())
                 .thenCompose(done -> expect(null, "finds an object that was never put", () -> bucket.get(key)))
                 .thenCompose(done -> attempt("put", () -> bucket.put(key, contents)))
                 .thenCompose(done -> expect(contents, "does not return what was just put", () -> bucket.get(key)))
@@ -60,7 +61,7 @@ final class BucketTrial {
                         contents, "does not end a range at the object's end", () -> bucket.get(key, 0, 2 * BYTES)))
                 .thenCompose(done -> putAgain(key, contents))
                 .thenCompose(done -> delete(key, ATTEMPTS))
-                .thenCompose(done -> bucket.learnRules())
+                .thenCompose(done -> bucket.unreadRules().isPresent() ? bucket.learnRules() : Done.now())
                 .thenCompose(done -> attempt("ask for versioning", () -> bucket.isVersioned(key + "-versioned")))
                 .thenApply(versioned -> {
                     if (versioned) {

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  * <p>No call reaches the store until its {@link BucketLabel} has been found, or after it has been missed. Each listing
  * looks for the label again, so an emptied bucket never passes for one that holds nothing. What a {@link BucketTrial}
  * finds stops no call, since a bucket that refuses deletes still serves reads. It is reported, and is the {@link #fault}.
+ * But no data is put, or confirmed, unless the store's lifecycle rules are known to leave it alone.
  *
  * <p>A copy has the label too. So a run also starts only if its {@link ProvedEndpoints} and its {@link BucketSharers} see
  * the same objects, and its first put of data renews the label.
@@ -56,6 +57,10 @@ public final class CheckedBucket implements Bucket {
     private final BucketSharers sharers;
     private final BucketUse use;
     private final Presence presence;
+
+    /** The first question about lifecycle rules, for which a first put of data waits. Trials ask the later ones. */
+    private final CompletableFuture<Done> rulesAsked;
+
     private Standing standing = Standing.UNKNOWN;
     private Condition reported = Condition.STARTING;
 
@@ -99,6 +104,7 @@ public final class CheckedBucket implements Bucket {
                         : failedFuture(unusable(fault)));
         network.serve(TryBucket.class, asked -> ifProved(this::requireLabel));
         this.listedAtNs = loop.nowNs();
+        this.rulesAsked = store.learnRules();
         this.look = verifyLabel();
         finishRound();
     }
@@ -119,6 +125,11 @@ public final class CheckedBucket implements Bucket {
     }
 
     @Override
+    public Optional<String> unreadRules() {
+        return store.unreadRules();
+    }
+
+    @Override
     public Optional<String> fault() {
         return Optional.of(fault).filter(words -> !words.isEmpty());
     }
@@ -135,11 +146,22 @@ public final class CheckedBucket implements Bucket {
 
     private CompletableFuture<Done> putBy(String key, Supplier<CompletableFuture<Done>> put) {
         return ifProved(() -> key.startsWith(use.dataPrefix())
-                ? put.get()
-                        .thenCombine(renewLabelOnce(), (stored, waited) -> stored)
-                        .thenCompose(stored -> orRetryLater(followLabel()))
-                        .thenCompose(stored -> ifProved(Done::now))
+                ? rulesAsked.thenCompose(asked -> putData(put))
                 : orRetryLater(followLabel()).thenCompose(known -> put.get()));
+    }
+
+    private CompletableFuture<Done> putData(Supplier<CompletableFuture<Done>> put) {
+        return requireKept()
+                .thenCompose(kept -> put.get().thenCombine(renewLabelOnce(), (stored, waited) -> stored))
+                .thenCompose(stored -> orRetryLater(followLabel()))
+                .thenCompose(stored -> ifProved(this::requireKept));
+    }
+
+    /** It is asked after a put too, whose own answer may name a rule. */
+    private CompletableFuture<Done> requireKept() {
+        Optional<String> problem = store.expiryProblem();
+        problem.ifPresent(this::setFault);
+        return problem.isEmpty() ? Done.now() : failedFuture(unusable(problem.get()));
     }
 
     /** Another node may have renewed the label in a copy while this one was paused or cut off. */
@@ -331,7 +353,9 @@ public final class CheckedBucket implements Bucket {
     private void report(Condition condition) {
         reported = condition;
         Map<String, Long> figures = labelMissed ? Map.of(Condition.BUCKET_UNREADABLE, 1L) : Map.of();
-        presence.report(
-                fault.isEmpty() ? condition : condition.with(figures, List.of(Condition.BUCKET_PROBLEM + fault)));
+        Condition own = store.litter()
+                .map(words -> condition.with(Map.of(), List.of(words)))
+                .orElse(condition);
+        presence.report(fault.isEmpty() ? own : own.with(figures, List.of(Condition.BUCKET_PROBLEM + fault)));
     }
 }

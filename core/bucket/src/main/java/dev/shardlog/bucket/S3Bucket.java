@@ -77,8 +77,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private volatile CallPool uploads;
 
     private final LifecycleRules rules;
+    private final S3Versioning versioning;
     private String lastComplaint = "";
-    private volatile boolean lastPutNamedVersion;
     private volatile boolean closed;
 
     /** Every key is stored under {@code cluster + "/"}, so that clusters can share a bucket. */
@@ -106,7 +106,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         this.steering = new EndpointSelector(endpoints, loop.random().nextInt(endpoints), health::standingOf);
         this.general = new CallPool("s3-calls", config, root, MAX_CALLS, timeout);
         this.uploads = general;
-        this.rules = new LifecycleRules(loop, key -> loop.detach(get(key, 0, 1)));
+        this.versioning = new S3Versioning(config.name());
+        this.rules = new LifecycleRules(loop, config.isLifecycleChecked(), key -> loop.detach(get(key, 0, 1)));
         loop.execute(() -> {
             // The SDK takes some hundreds of milliseconds to load what a first call needs.
             loop.detach(get(WARM_UP_KEY).thenCompose(any -> list(WARM_UP_KEY, "")));
@@ -178,7 +179,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     private Done acknowledge(String key, int bytes, PutObjectResponse stored) {
         S3Answers.requireStored(stored);
-        lastPutNamedVersion = S3Versioning.namesVersion(stored.versionId());
+        versioning.notePut(stored.versionId());
         rules.note(key, bytes, stored.expiration());
         return Done.DONE;
     }
@@ -190,7 +191,17 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     @Override
     public CompletableFuture<Done> learnRules() {
-        return rules.learn(S3Lifecycle.harmfulRule(new AtEndpoint(steering.choose()), config.name(), root));
+        return rules.learn(new S3Lifecycle(new AtEndpoint(steering.choose()), config.name(), root).ask());
+    }
+
+    @Override
+    public Optional<String> unreadRules() {
+        return rules.unread();
+    }
+
+    @Override
+    public Optional<String> litter() {
+        return versioning.litter();
     }
 
     @Override
@@ -229,6 +240,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                                                 .range(range),
                                         body))
                                 .thenApply(Optional::of)
+                                .whenComplete((found, error) -> versioning.noteGet(error))
                                 .exceptionallyCompose(error -> S3Errors.isAbsentKey(S3Errors.unwrap(error))
                                         ? CompletableFuture.completedFuture(Optional.empty())
                                         : failedFuture(error)))
@@ -266,12 +278,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     @Override
     public CompletableFuture<Boolean> isVersioned(String unusedKey) {
-        S3Versioning versioning = new S3Versioning(new AtEndpoint(steering.choose()), config.name());
-        return versioning
-                .ask()
-                .thenCompose(said -> said.isEmpty() && lastPutNamedVersion
-                        ? versioning.probe(root + unusedKey)
-                        : CompletableFuture.completedFuture(said.orElse(false)));
+        return versioning.isEnabled(new AtEndpoint(steering.choose()), root + unusedKey);
     }
 
     @Override
@@ -386,8 +393,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
         @Override
         public CompletableFuture<Done> delete(List<String> keys) {
-            return new S3Deletes(this, config.name())
-                    .delete(keys.stream().map(root::concat).toList());
+            return versioning.delete(this, keys.stream().map(root::concat).toList());
         }
 
         @Override

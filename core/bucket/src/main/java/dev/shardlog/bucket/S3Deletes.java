@@ -1,11 +1,16 @@
 package dev.shardlog.bucket;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -18,6 +23,9 @@ import software.amazon.awssdk.services.s3.model.S3Error;
 final class S3Deletes {
     private static final int AT_ONCE = 16;
 
+    /** Only retries put a key again, so few keys have more than one. */
+    private static final int MOST_VERSIONS = 16;
+
     private final S3Calls store;
     private final String bucket;
 
@@ -27,12 +35,44 @@ final class S3Deletes {
     }
 
     CompletableFuture<Done> delete(List<String> keys) {
-        return keys.isEmpty() ? Done.now() : tryBatch(keys).thenCompose(done -> done ? Done.now() : deleteEach(keys));
+        return delete(keys, null);
     }
 
-    private CompletableFuture<Boolean> tryBatch(List<String> keys) {
+    /**
+     * Deletes every version of these keys, in a bucket whose versioning is suspended. What was put since then is the version
+     * "null". Each key is then looked at, since it may have versions from before.
+     */
+    CompletableFuture<Done> purge(List<String> keys) {
+        return delete(keys, "null").thenCompose(done -> forEach(keys, key -> purgeOlder(key, MOST_VERSIONS)));
+    }
+
+    private CompletableFuture<Done> purgeOlder(String key, int left) {
+        return store.call(s3 -> S3Errors.orElse(
+                        s3.headObject(request -> request.bucket(bucket).key(key))
+                                .thenApply(found -> Optional.of(requireNonNullElse(found.versionId(), "null"))),
+                        S3Errors::isAbsentKey,
+                        Optional.<String>empty()))
+                .thenCompose(version -> {
+                    if (version.isPresent() && left == 0) {
+                        throw Failure.invalid("the store keeps versions of " + key);
+                    }
+                    return version.isEmpty()
+                            ? Done.now()
+                            : deleteOne(key, version.get()).thenCompose(done -> purgeOlder(key, left - 1));
+                });
+    }
+
+    private CompletableFuture<Done> delete(List<String> keys, @Nullable String version) {
+        return keys.isEmpty()
+                ? Done.now()
+                : tryBatch(keys, version)
+                        .thenCompose(done -> done ? Done.now() : forEach(keys, key -> deleteOne(key, version)));
+    }
+
+    private CompletableFuture<Boolean> tryBatch(List<String> keys, @Nullable String version) {
         List<ObjectIdentifier> objects = keys.stream()
-                .map(key -> ObjectIdentifier.builder().key(key).build())
+                .map(key ->
+                        ObjectIdentifier.builder().key(key).versionId(version).build())
                 .toList();
         return store.call(s3 -> S3Errors.orElse(
                 s3.deleteObjects(request -> request.bucket(bucket)
@@ -51,20 +91,20 @@ final class S3Deletes {
         return result.errors().isEmpty();
     }
 
-    private CompletableFuture<Done> deleteEach(List<String> keys) {
+    private static CompletableFuture<Done> forEach(List<String> keys, Function<String, CompletableFuture<Done>> call) {
         CompletableFuture<?> all = Done.now();
         for (List<String> some :
                 keys.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
-            all = all.thenCompose(
-                    before -> Futures.all(some.stream().map(this::deleteOne).toList()));
+            all = all.thenCompose(before -> Futures.all(some.stream().map(call).toList()));
         }
         return all.thenApply(deleted -> Done.DONE);
     }
 
-    private CompletableFuture<Done> deleteOne(String key) {
+    private CompletableFuture<Done> deleteOne(String key, @Nullable String version) {
         return store.call(s3 -> S3Errors.orElse(
-                s3.deleteObject(request -> request.bucket(bucket).key(key)).thenApply(S3Deletes::requireDeleted),
-                S3Errors::isAbsentKey,
+                s3.deleteObject(request -> request.bucket(bucket).key(key).versionId(version))
+                        .thenApply(S3Deletes::requireDeleted),
+                S3Errors::isAbsentKeyOrVersion,
                 Done.DONE));
     }
 

@@ -2,6 +2,7 @@ package dev.shardlog.bucket;
 
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Failure.Kind;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
@@ -21,15 +22,36 @@ final class S3Errors {
         return error instanceof S3Exception refusal && code(refusal).equals("NoSuchKey");
     }
 
+    static boolean isAbsentKeyOrVersion(Throwable error) {
+        return isAbsentKey(error)
+                || (error instanceof S3Exception refusal && code(refusal).equals("NoSuchVersion"));
+    }
+
+    /** Only these codes mean that a bucket has no lifecycle rules. The second is Alibaba's. */
+    static boolean isAbsentLifecycle(Throwable error) {
+        return error instanceof S3Exception refusal
+                && (code(refusal).equals("NoSuchLifecycleConfiguration")
+                        || code(refusal).equals("NoSuchLifecycle"));
+    }
+
+    /** Whether a key is absent because a marker has taken its place in a bucket whose versioning is suspended. */
+    static boolean isNullMarker(Throwable error) {
+        return markerVersion(error).filter("null"::equals).isPresent();
+    }
+
     /** Whether a key is absent because a new version says that it is deleted. */
     static boolean isDeleteMarker(Throwable error) {
+        return markerVersion(error).filter(S3Versioning::namesVersion).isPresent();
+    }
+
+    private static Optional<String> markerVersion(Throwable error) {
         if (!(error instanceof S3Exception refusal) || !isAbsentKey(error)) {
-            return false;
+            return Optional.empty();
         }
         SdkHttpResponse http = refusal.awsErrorDetails().sdkHttpResponse();
-        return http.firstMatchingHeader("x-amz-delete-marker").orElse("").equals("true")
-                && S3Versioning.namesVersion(
-                        http.firstMatchingHeader("x-amz-version-id").orElse("unnamed"));
+        return http.firstMatchingHeader("x-amz-delete-marker")
+                .filter("true"::equals)
+                .map(marker -> http.firstMatchingHeader("x-amz-version-id").orElse("unnamed"));
     }
 
     /** Whether the same request would be refused again. */

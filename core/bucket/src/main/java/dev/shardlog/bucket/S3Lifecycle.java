@@ -1,64 +1,88 @@
 package dev.shardlog.bucket;
 
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Objects;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.runtime.Failure;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import software.amazon.awssdk.services.s3.model.ExpirationStatus;
-import software.amazon.awssdk.services.s3.model.GetBucketLifecycleConfigurationResponse;
-import software.amazon.awssdk.services.s3.model.LifecycleExpiration;
-import software.amazon.awssdk.services.s3.model.LifecycleRule;
-import software.amazon.awssdk.services.s3.model.LifecycleRuleAndOperator;
-import software.amazon.awssdk.services.s3.model.LifecycleRuleFilter;
-import software.amazon.awssdk.services.s3.model.Transition;
-import software.amazon.awssdk.services.s3.model.TransitionStorageClass;
+import org.reactivestreams.Publisher;
+import software.amazon.awssdk.core.SdkServiceClientConfiguration;
+import software.amazon.awssdk.core.async.SdkPublisher;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.services.s3.model.IntelligentTieringStatus;
+import software.amazon.awssdk.utils.BinaryUtils;
 
 /** Asks a bucket for its lifecycle rules. No answer about an object names one that will move it to cold storage. */
-final class S3Lifecycle {
-    /** A get of such an object fails until someone has restored it. */
-    private static final Set<TransitionStorageClass> COLD =
-            EnumSet.of(TransitionStorageClass.GLACIER, TransitionStorageClass.DEEP_ARCHIVE);
+record S3Lifecycle(S3Calls store, String bucket, String root) {
+    /** It fails if the store may answer the next time. */
+    CompletableFuture<RuleVerdict> ask() {
+        Verbatim answer = new Verbatim();
+        return store.call(s3 -> s3.getBucketLifecycleConfiguration(request ->
+                                request.bucket(bucket).overrideConfiguration(sdk -> sdk.addPlugin(answer::attach)))
+                        .thenApply(rules -> Optional.<RuleVerdict>empty())
+                        .exceptionallyCompose(error -> judgeRefusal(S3Errors.unwrap(error))))
+                .thenCompose(refusal ->
+                        refusal.map(CompletableFuture::completedFuture).orElseGet(() -> judge(answer)));
+    }
 
-    private S3Lifecycle() {}
+    private static CompletableFuture<Optional<RuleVerdict>> judgeRefusal(Throwable error) {
+        if (S3Errors.isAbsentLifecycle(error)) {
+            return completedFuture(Optional.of(RuleVerdict.HARMLESS));
+        }
+        Failure failure = S3Errors.classify("the store", error);
+        return failure.isTransient()
+                ? CompletableFuture.failedFuture(error)
+                : completedFuture(Optional.of(new RuleVerdict.Withheld(failure.getMessage())));
+    }
 
-    /** Names a rule that takes away objects under {@code root}. Empty too without the right to ask, or in a store that cannot say. */
-    static CompletableFuture<Optional<String>> harmfulRule(S3Calls store, String bucket, String root) {
+    private CompletableFuture<RuleVerdict> judge(Verbatim answer) {
+        Optional<XmlElement> configuration = XmlElement.parse(answer.body.toByteArray())
+                .filter(document -> document.name().endsWith("LifecycleConfiguration"));
+        if (configuration.isEmpty()) {
+            return completedFuture(new RuleVerdict.Withheld("the store answered with something else"));
+        }
+        // MinIO's classes are tiers with any names, and it fetches from them by itself.
+        boolean readsEveryClass = answer.server.startsWith("MinIO");
+        return (answer.body.toString(UTF_8).contains(RuleReader.TIERING) ? mayArchive() : completedFuture(false))
+                .thenApply(archives -> new RuleReader(root, readsEveryClass, archives).judge(configuration.get()));
+    }
+
+    /** Intelligent tiering has archive tiers only where a bucket has been given them. */
+    private CompletableFuture<Boolean> mayArchive() {
         return store.call(s3 -> S3Errors.orElse(
-                        s3.getBucketLifecycleConfiguration(request -> request.bucket(bucket))
-                                .thenApply(GetBucketLifecycleConfigurationResponse::rules),
-                        S3Errors::isFinal,
-                        List.<LifecycleRule>of()))
-                .thenApply(rules -> rules.stream()
-                        .filter(rule -> rule.status() == ExpirationStatus.ENABLED && covers(rule, root))
-                        .flatMap(rule -> harmOf(rule).map(harm -> "rule '" + rule.id() + "' " + harm).stream())
-                        .findFirst());
+                s3.listBucketIntelligentTieringConfigurations(request -> request.bucket(bucket))
+                        .thenApply(page -> Boolean.TRUE.equals(page.isTruncated())
+                                || page.intelligentTieringConfigurationList().stream()
+                                        .anyMatch(tiers -> tiers.status() != IntelligentTieringStatus.DISABLED)),
+                S3Errors::isFinal,
+                true));
     }
 
-    /** The cluster's objects have no tags. */
-    @SuppressWarnings("deprecation") // Rules of the older form have their prefix outside a filter.
-    private static boolean covers(LifecycleRule rule, String root) {
-        LifecycleRuleFilter filter = Objects.requireNonNullElse(
-                rule.filter(), LifecycleRuleFilter.builder().build());
-        LifecycleRuleAndOperator all = Objects.requireNonNullElse(
-                filter.and(), LifecycleRuleAndOperator.builder().build());
-        return filter.tag() == null
-                && all.tags().isEmpty()
-                && Stream.of(rule.prefix(), filter.prefix(), all.prefix())
-                        .filter(Objects::nonNull)
-                        .allMatch(prefix -> prefix.startsWith(root) || root.startsWith(prefix));
-    }
+    /** Keeps the answer to one request as the store sent it. */
+    private static final class Verbatim implements ExecutionInterceptor {
+        private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+        private volatile String server = "";
 
-    private static Optional<String> harmOf(LifecycleRule rule) {
-        LifecycleExpiration expiration = rule.expiration();
-        return expiration != null && (expiration.date() != null || Objects.requireNonNullElse(expiration.days(), 0) > 0)
-                ? Optional.of("expires them")
-                : rule.transitions().stream()
-                        .map(Transition::storageClass)
-                        .filter(COLD::contains)
-                        .findFirst()
-                        .map(cold -> "moves them to " + cold + ", where they cannot be read");
+        void attach(SdkServiceClientConfiguration.Builder client) {
+            client.overrideConfiguration(client.overrideConfiguration().toBuilder()
+                    .addExecutionInterceptor(this)
+                    .build());
+        }
+
+        @Override
+        public Optional<Publisher<ByteBuffer>> modifyAsyncHttpResponseContent(
+                Context.ModifyHttpResponse response, ExecutionAttributes attributes) {
+            server = response.httpResponse().firstMatchingHeader("Server").orElse("");
+            return response.responsePublisher()
+                    .map(pieces -> SdkPublisher.adapt(pieces).map(piece -> {
+                        body.writeBytes(BinaryUtils.copyBytesFrom(piece));
+                        return piece;
+                    }));
+        }
     }
 }

@@ -1,19 +1,15 @@
 package dev.shardlog.bucket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.shardlog.host.EventLoop;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -21,77 +17,16 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The client against a server that gives whatever answers a test sets. */
-class S3BucketTest {
-    private static final String ERROR = "<Error><Code>InternalError</Code><Message>not stored</Message></Error>";
-    private static final Map<String, String> TAGGED = Map.of("ETag", "\"1\"");
-
-    private record Asked(
-            String method, String query, @Nullable String md5, String body) {}
-
-    private record Answer(int status, Map<String, String> headers, String body) {}
-
-    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    private final EventLoop loop = new EventLoop("client", Throwable::printStackTrace);
-    private final List<Asked> asked = new CopyOnWriteArrayList<>();
-    private final BucketConfig config;
-    private final S3Bucket bucket;
-    private volatile Function<Asked, Answer> answers = request -> new Answer(500, Map.of(), ERROR);
-
-    S3BucketTest() throws IOException {
-        server.createContext("/", this::serve);
-        server.start();
-        URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-        config = new BucketConfig(List.of(endpoint), "us-east-1", "logs", new BucketConfig.Keys("a", "b"));
-        bucket = new S3Bucket(loop, config, "c", Duration.ofSeconds(60));
-    }
-
-    @AfterEach
-    void stop() {
-        bucket.close();
-        loop.close();
-        server.stop(0);
-    }
-
-    private void serve(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            Asked request = new Asked(
-                    exchange.getRequestMethod(),
-                    String.valueOf(exchange.getRequestURI().getQuery()),
-                    exchange.getRequestHeaders().getFirst("Content-MD5"),
-                    new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-            asked.add(request);
-            Answer answer = answers.apply(request);
-            answer.headers().forEach(exchange.getResponseHeaders()::add);
-            byte[] body = answer.body().getBytes(UTF_8);
-            exchange.sendResponseHeaders(answer.status(), body.length == 0 ? -1 : body.length);
-            exchange.getResponseBody().write(body);
-        }
-    }
-
-    private void answer(Map<String, String> headers, String body) {
-        answers = request -> new Answer(200, headers, body);
-    }
-
-    private <T> T await(Function<Bucket, CompletableFuture<T>> call) {
-        try {
-            return completedFuture(bucket).thenComposeAsync(call, loop).join();
-        } catch (CompletionException error) {
-            throw Failure.of(error);
-        }
-    }
-
+class S3BucketTest extends MockStore {
     private <T> void assertUnknown(Function<Bucket, CompletableFuture<T>> call) {
         assertThat(catchThrowableOfType(Failure.class, () -> await(call)))
                 .extracting(Failure::kind)
@@ -150,10 +85,6 @@ class S3BucketTest {
 
         answers = request -> page(null, "same");
         assertUnknown(any -> bucket.listAll("", ""));
-    }
-
-    private static Answer refusal(int status, String code) {
-        return new Answer(status, Map.of(), "<Error><Code>" + code + "</Code></Error>");
     }
 
     private static Answer lastPage(String... keys) {

@@ -20,7 +20,7 @@ public record BackendSpec(
     /**
      * An order to move a backend's history.
      *
-     * @param since the state's version when it was given
+     * @param since the state's version when it was given, or 0 if a lifecycle rule began it
      */
     public record Drain(String to, long bytesPerSecond, long since) {}
 

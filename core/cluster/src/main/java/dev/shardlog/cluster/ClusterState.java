@@ -150,10 +150,19 @@ public record ClusterState(
                 .sum();
     }
 
+    /** Where a backend's history is being moved: by an order, or else to save it from a lifecycle rule. */
+    public Optional<BackendSpec.Drain> drainOf(String backend) {
+        return Optional.ofNullable(backend(backend).drain()).or(() -> ExpiringBuckets.rescueOf(this, backend));
+    }
+
+    public boolean isDrained(String from, String to) {
+        return drainOf(from).filter(drain -> drain.to().equals(to)).isPresent();
+    }
+
     /** The backends whose drains copy into this one. */
     public List<String> drainingInto(String backend) {
         return backends.values().stream()
-                .filter(spec -> spec.drainsTo(backend))
+                .filter(spec -> isDrained(spec.name(), backend))
                 .map(BackendSpec::name)
                 .toList();
     }

@@ -95,7 +95,7 @@ public sealed interface CopyCommand extends Command {
             Segment original = draft.before.shard(segment.shard()).chain().find(segment);
             if (original != null
                     && !draft.replaysOldLog()
-                    && !draft.before.backend(original.backend()).drainsTo(at.backend())) {
+                    && !draft.before.isDrained(original.backend(), at.backend())) {
                 throw Failure.conflict("'" + original.backend() + "' is no longer drained to '" + at.backend() + "'");
             }
             if (!spared && !draft.replaysOldLog() && LogArchive.covers(draft.before, at.backend())) {

@@ -15,7 +15,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Keeps drains from filling their targets, which would stop the shards that write there. Not every segment has a recorded
@@ -81,8 +80,8 @@ final class DrainRoom {
     }
 
     private void measure() {
-        List<String> names = metadata.state().backends().values().stream()
-                .flatMap(spec -> Stream.ofNullable(spec.drain()))
+        List<String> names = metadata.state().backends().keySet().stream()
+                .flatMap(backend -> metadata.state().drainOf(backend).stream())
                 .map(BackendSpec.Drain::to)
                 .toList();
         targets.keySet().retainAll(names);

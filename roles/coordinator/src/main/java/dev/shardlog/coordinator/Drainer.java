@@ -93,7 +93,7 @@ final class Drainer {
             Chain chain = state.shard(nextShard).chain();
             nextShard = (nextShard + 1) % state.shards().size();
             for (BackendSpec spec : state.backends().values()) {
-                BackendSpec.Drain drain = spec.drain();
+                BackendSpec.Drain drain = state.drainOf(spec.name()).orElse(null);
                 if (drain != null && room.allowsCopyTo(drain.to())) {
                     chain.segments().stream()
                             .filter(segment ->
@@ -107,7 +107,9 @@ final class Drainer {
 
     /** Why the last attempt failed, while there is something to drain; otherwise empty. */
     String trouble() {
-        return metadata.state().backends().values().stream().anyMatch(spec -> spec.drain() != null)
+        ClusterState state = metadata.state();
+        return state.backends().keySet().stream()
+                        .anyMatch(backend -> state.drainOf(backend).isPresent())
                 ? room.lacking().orElse(trouble)
                 : "";
     }
@@ -118,7 +120,7 @@ final class Drainer {
 
     /** The copies under way share the rate that the drain has now. It is 0 once the drain has ended, turned elsewhere or run out of room. */
     private long rateOfOneCopy(String from, String to) {
-        BackendSpec.Drain drain = metadata.state().backend(from).drain();
+        BackendSpec.Drain drain = metadata.state().drainOf(from).orElse(null);
         long rate = drain == null || !drain.to().equals(to)
                 ? 0
                 : Math.min(drain.bytesPerSecond(), room.bytesPerSecondTo(to));
@@ -161,7 +163,7 @@ final class Drainer {
                     failure -> {
                         trouble = "a drain's copy of segment " + segment.id() + ": " + failure.getMessage();
                         copying.remove(shard);
-                        if (room.bytesPerSecondTo(drain.to()) == 0) {
+                        if (room.bytesPerSecondTo(drain.to()) == 0 || hasRescueEnded(segment.backend(), drain)) {
                             // Servers delete an unfinished copy only once the next has its number.
                             loop.detach(metadata.commit(new CopyCommand.BeginCopy(Chain.copyId(shard, copies + 2))));
                         } else {
@@ -169,6 +171,11 @@ final class Drainer {
                         }
                     });
         }
+    }
+
+    /** No command ends a drain that a lifecycle rule began. */
+    private boolean hasRescueEnded(String from, BackendSpec.Drain drain) {
+        return drain.since() == 0 && !metadata.state().isDrained(from, drain.to());
     }
 
     /** It is asked before a copy to save the work, and after it since the copy's own requests may show a lifecycle rule. */
@@ -184,8 +191,7 @@ final class Drainer {
     /** Waits until the bucket has a copy too, if it should, and gives whether it does. */
     private CompletableFuture<Boolean> spare(Segment original, SegmentId copy, Destination to) {
         ClusterState state = metadata.state();
-        if (!LogArchive.covers(state, to.backend())
-                || !state.backend(original.backend()).drainsTo(to.backend())) {
+        if (!LogArchive.covers(state, to.backend()) || !state.isDrained(original.backend(), to.backend())) {
             return completedFuture(false);
         }
         return backends.apply(LogArchive.BACKEND)

@@ -108,6 +108,8 @@ final class S3Api implements HttpServer.Handler {
             }
         } else if (method == SdkHttpMethod.HEAD) {
             return store.greet().thenApply(standings -> new Reply(200, Map.of(), EMPTY));
+        } else if (method == SdkHttpMethod.GET && query.containsKey("lifecycle")) {
+            throw new Refusal(404, "NoSuchLifecycleConfiguration", "this store has no lifecycle rules");
         } else if (method == SdkHttpMethod.POST && query.containsKey("delete")) {
             return impose(Operation.DELETE, 0, () -> deleteMany(Xml.readDeletion(call.body())));
         } else if (method == SdkHttpMethod.GET

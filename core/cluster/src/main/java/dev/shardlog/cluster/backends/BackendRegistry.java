@@ -5,6 +5,7 @@ import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Economy;
+import dev.shardlog.cluster.ExpiringBuckets;
 import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.LostDisk;
 import dev.shardlog.cluster.Member;

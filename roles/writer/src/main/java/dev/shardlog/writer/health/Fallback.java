@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.ExpiringBuckets;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Plan;
-import dev.shardlog.cluster.backends.ExpiringBuckets;
 import dev.shardlog.log.Probe;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Backend;
@@ -196,6 +196,10 @@ public final class Fallback {
     /** Call once a tick. */
     public void watch() {
         suspects().stream().filter(this::isRetired).forEach(health::forget);
+        // An idle shard would not notice, and its open segment cannot be drained.
+        metadata.state().backends().keySet().stream()
+                .filter(backend -> ExpiringBuckets.includes(metadata.state(), backend))
+                .forEach(backend -> suspect(backend, "has a lifecycle rule"));
         Map<String, LongSummaryStatistics> waitsNs = new HashMap<>();
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.writableLog();

@@ -28,7 +28,6 @@ import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.SimConsumer;
 import dev.shardlog.simulator.StoppedCluster;
 import dev.shardlog.simulator.jobs.JobScene;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
@@ -182,15 +181,41 @@ final class BrokerRetentionTest {
     }
 
     @Test
-    @KnownBug(id = "loss-855", failsWith = "acknowledged by a bucket that will delete it")
     void aShardThatWasOrderedToObjectsTakesNoWriteUnderALifecycleRule() {
         Scene scene = new Scene(1, OBJECTS);
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(broker -> scene.cluster.node(broker).kill());
+        scene.call(0).await();
         scene.cluster.bucket().setLifecycleRule("rule-id=tidy");
-        scene.runMillis(60_000);
 
         var write = scene.call(0).attempt(Duration.ofSeconds(10));
         scene.until("the write ends", write::isDone);
         assertThat(write).as("acknowledged by a bucket that will delete it").isCompletedExceptionally();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLogIsSavedFromALifecycleRuleAndReturnsOnceThatIsRemoved(boolean isIdle) {
+        Scene scene = new Scene(1, OBJECTS);
+        SimBucket bucket = scene.cluster.bucket();
+        scene.call(0).await();
+        endSegment(scene);
+        bucket.setLifecycleRule("rule-id=tidy");
+        if (!isIdle) {
+            scene.call(0).await();
+            assertThat(scene.open(0).backend()).isEqualTo(BROKERS);
+        }
+        scene.runMillis(30_000);
+        assertThat(scene.shard(0).chain().segments())
+                .extracting(Segment::backend)
+                .containsOnly(BROKERS);
+
+        bucket.keys(ObjectLog.DATA_PREFIX).forEach(bucket::lose);
+        bucket.setLifecycleRule(null);
+        scene.until("the return", () -> scene.open(0).backend().equals(OBJECTS));
+        scene.call(0).await();
+        assertThat(scene.verify()).isEqualTo(isIdle ? 3 : 4);
     }
 
     @Test

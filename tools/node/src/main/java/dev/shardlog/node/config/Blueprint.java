@@ -178,7 +178,8 @@ public final class Blueprint {
                         .toList(),
                 "us-east-1",
                 BucketConfig.BUNDLED,
-                options.tls() ? TlsFiles.ISSUED.ca() : null);
+                options.tls() ? TlsFiles.ISSUED.ca() : null,
+                null);
     }
 
     private NodeConfig configure(Seat seat, BucketPlace bucket) {

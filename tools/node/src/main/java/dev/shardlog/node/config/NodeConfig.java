@@ -101,12 +101,14 @@ public record NodeConfig(
      * A bucket, without its keys.
      *
      * @param ca the file of the authority that vouches for its endpoints; null for those that the JDK trusts
+     * @param lifecycleChecked true if an operator answers for the lifecycle rules that nodes cannot read or understand
      */
     public record BucketPlace(
             List<URI> endpoints,
             String region,
             String name,
-            @Nullable String ca) {
+            @Nullable String ca,
+            @Nullable Boolean lifecycleChecked) {
         public BucketPlace {
             var _ = new BucketConfig(endpoints, region, name, null);
         }
@@ -118,6 +120,7 @@ public record NodeConfig(
                     name,
                     keys,
                     ca == null ? null : Trust.of(configFile.resolveSibling(ca)).managers(),
+                    Boolean.TRUE.equals(lifecycleChecked),
                     null);
         }
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A bucket that takes the bundled store's place, as {@code up} and {@code init} are told of it.
  *
  * @param ca the authority of its certificate, as a full path on every node; null if the JDK trusts it
+ * @param lifecycleChecked see {@link BucketPlace}
  * @param keys null to find credentials the usual AWS ways
  */
 public record OutsideBucket(
@@ -21,6 +22,7 @@ public record OutsideBucket(
         String region,
         String name,
         @Nullable String ca,
+        @Nullable Boolean lifecycleChecked,
         BucketConfig.@Nullable Keys keys) {
     public OutsideBucket {
         check(ca == null || Path.of(ca).isAbsolute(), "ca", "must be a full path");
@@ -36,6 +38,6 @@ public record OutsideBucket(
     }
 
     public BucketPlace place() {
-        return new BucketPlace(endpoints, region, name, ca);
+        return new BucketPlace(endpoints, region, name, ca, lifecycleChecked);
     }
 }
