@@ -29,6 +29,9 @@ public final class Model {
     public final Set<String> everWritten = new TreeSet<>();
     public int failed;
 
+    /** The version of each id's last deletion. No time passes, so none is forgotten. */
+    private final Map<String, Long> deletions = new TreeMap<>();
+
     /** Mostly good writes to a few hot ids, and some of each kind that cannot be applied. */
     public static Write randomWrite(String index, RandomGenerator random, int ids) {
         String id = "sku/" + random.nextInt(1 + random.nextInt(ids));
@@ -60,15 +63,17 @@ public final class Model {
     void apply(Write write, long position) {
         everWritten.add(write.id());
         Entry old = documents.get(write.id());
+        long before = old == null ? deletions.getOrDefault(write.id(), 0L) : old.version();
         if (write.op() == Op.DELETE) {
             documents.remove(write.id());
+            deletions.put(write.id(), before == 0 ? 0 : before + 1);
         } else if (old != null || write.op() == Op.UPSERT) {
             try {
                 ObjectNode source = next(old, write);
                 if (source.path("stock").isString() || source.path("size").isNumber()) {
                     throw new IllegalArgumentException("against the mapping");
                 }
-                documents.put(write.id(), new Entry(source, old == null ? 1 : old.version() + 1, position));
+                documents.put(write.id(), new Entry(source, before + 1, position));
             } catch (JacksonException | ClassCastException | ArithmeticException | IllegalArgumentException refused) {
                 failed++;
             }

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What OpenSearch's document API asks of a write, beyond its {@link Op}. It travels as {@link Write#conditions}. A write
- * that has conditions, even ones that always hold, follows OpenSearch's rules for versions and has its whole
- * {@link Outcome} kept.
+ * that has conditions, even ones that always hold, has its whole {@link Outcome} kept.
  *
  * <pre>
  * | check: 1 | flags: 1 | number: 8 | term: 8 |      the last two only if the check compares them

@@ -313,12 +313,15 @@ public final class Effects {
                 old = documents.locate(mapping.index(), write.id());
             }
             boolean whole = turn.givesWholeDocument(old);
-            if (old == null && !whole && (write.op() != Op.DELETE || conditions == null)) {
-                return conditions == null && write.op() != Op.DELETE
+            if (old == null && !whole && write.op() != Op.DELETE) {
+                return conditions == null
                         ? NO_DOCUMENT
                         : turn.outcome(Outcome.Kind.NOT_FOUND, 0, position, Outcome.NO_DETAIL);
             }
             long before = versionBefore(mapping.index(), turn, old);
+            if (before < 0 && !whole && conditions == null) {
+                return Outcome.ACCEPTED; // A plain delete, with no version to keep.
+            }
             String conflict = conditions == null ? null : conditions.conflict(write.index(), old, before);
             Outcome conflicted = conflict == null
                     ? null
@@ -394,10 +397,10 @@ public final class Effects {
             if (old != null) {
                 return old.version();
             }
-            return turn.conditions() == null
-                    ? -1
-                    : notes.deletedVersion(
-                            scope, turn.write().id(), turn.record().runningMicros());
+            return turn.sharesDeletions()
+                    ? notes.deletedVersion(
+                            scope, turn.write().id(), turn.record().runningMicros())
+                    : -1;
         }
 
         /** With conditions, even an absent document's deletion is remembered, so that an older version cannot follow it. */
@@ -409,7 +412,7 @@ public final class Effects {
             if (exists) {
                 documents.put(notes.shard(), mapping, record.write().id(), null);
             }
-            if (turn.conditions() != null) {
+            if (turn.sharesDeletions()) {
                 notes.rememberDeletion(mapping.index(), record.write().id(), version, record.runningMicros());
             }
             return turn.outcome(

@@ -172,7 +172,7 @@ public final class Notes {
         scopes.remove(name);
     }
 
-    /** -1 unless the document was deleted lately, by a write with conditions. */
+    /** -1 unless the document was deleted lately. */
     public long deletedVersion(String scope, String id, long nowMicros) throws IOException {
         Document note = nowMicros < deletionsUntilMicros ? documents.find(INDEX, deletionsOf(scope) + id) : null;
         return note != null && nowMicros < note.seqNo() ? note.version() : -1;

@@ -23,6 +23,11 @@ record Turn(LogRecord record, @Nullable Conditions conditions) {
         return Effects.keepsIndexAbsent(write(), conditions);
     }
 
+    /** Whether it leaves the version of its deletion, and goes on from that of an earlier one. */
+    boolean sharesDeletions() {
+        return conditions != null || record.rules() >= LogRecord.EVERY_DELETION_RULES;
+    }
+
     boolean givesWholeDocument(@Nullable StoredDocument old) {
         return write().op() == Op.UPSERT || (old == null && has(Conditions.OR_CREATE));
     }

@@ -54,6 +54,34 @@ class ConditionsTest {
         assertThat(shard.find("shop", "a").version()).isEqualTo(101);
     }
 
+    @ParameterizedTest
+    @CsvSource({"d,101", "dd,102", "du,102", "dud,103"})
+    void writesWithoutConditionsKeepAnOlderVersionOut(String ops, long reached) throws IOException {
+        shard.apply(external(100));
+        for (int place = 0; place < ops.length(); place++) {
+            assertThat(shard.apply(ops.charAt(place) == 'd' ? DELETE : PUT)).isEqualTo(Outcome.ACCEPTED);
+        }
+
+        assertThat(shard.apply(external(reached)).kind()).isEqualTo(Outcome.Kind.CONFLICT);
+        assertThat(shard.apply(external(reached + 1)).isRefusal()).isFalse();
+    }
+
+    @Test
+    void aPlainDeleteOfAnUnknownDocumentLeavesNothing() throws IOException {
+        assertThat(shard.apply(DELETE)).isEqualTo(Outcome.ACCEPTED);
+
+        assertThat(shard.stored).isEmpty();
+    }
+
+    @Test
+    void underEarlierRulesAWriteWithoutConditionsNeitherLeavesNorHeedsADeletion() throws IOException {
+        shard.apply(LogRecord.FIFTH_RULES, List.of(external(100), DELETE, external(90)));
+        assertThat(shard.find("shop", "a").version()).isEqualTo(90);
+
+        shard.apply(LogRecord.FIFTH_RULES, List.of(Conditions.carrying(DELETE, Check.COPIED, 200), PUT));
+        assertThat(shard.find("shop", "a").version()).isOne();
+    }
+
     @Test
     void aWriteForAnotherScopeCreatesNoIndex() throws IOException {
         Write late = put(new Conditions(Check.NONE, 0, 0, 0).onlyIn("shop#1"));
