@@ -49,13 +49,16 @@ final class KeyTable {
     private long first = 1;
     private long next = 1;
 
+    private ProducerId lastOwnerlessClaim = ProducerId.ANY_OWNERLESS_CLAIM;
+
     int size() {
         return (int) (next - first) + pending.size();
     }
 
     /** The newest receipt of a key. That of a claim counts only if its timestamp is {@code keptSince} or later. */
     @Nullable
-    Receipt find(ProducerId key, long keptSince) {
+    Receipt find(ProducerId asked, long keptSince) {
+        ProducerId key = asked.equals(ProducerId.ANY_OWNERLESS_CLAIM) ? lastOwnerlessClaim : asked;
         Receipt unreleased = pending.get(key);
         if (unreleased != null) {
             return unreleased;
@@ -98,6 +101,9 @@ final class KeyTable {
     private void append(long issued, long nonce, long position, long timestamp, int checksum) {
         if (next - first == newest.length) {
             resize();
+        }
+        if (issued == lastOwnerlessClaim.issuedMicros()) {
+            lastOwnerlessClaim = new ProducerId(issued, nonce);
         }
         int hash = hash(issued, nonce, newest.length);
         long back = newest[hash] >= first ? next - newest[hash] : 0;

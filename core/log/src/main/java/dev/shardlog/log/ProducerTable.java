@@ -212,11 +212,12 @@ final class ProducerTable {
     }
 
     private long forgottenSequence(ProducerId producer, long nowMicros) {
-        long issuedMicros = producer.issuedMicros();
         long ofItsDate = forgotten.lastSequence(producer);
-        return issuedMicros > nowMicros + FAR_AHEAD_MICROS
-                ? Math.max(ofItsDate, forgotten.lastSequence(FAR_DATE))
-                : ofItsDate;
+        if (producer.issuedMicros() <= nowMicros + FAR_AHEAD_MICROS) {
+            return ofItsDate;
+        }
+        // Release 0.2.0 took such ids, and 0.3.0 dropped them without a trace.
+        return times.reachesBackToStart() ? Math.max(ofItsDate, forgotten.lastSequence(FAR_DATE)) : Long.MAX_VALUE;
     }
 
     private static boolean isAhead(ProducerId producer, long nowMicros) {

@@ -33,6 +33,11 @@ final class Timeline {
         }
     }
 
+    /** Whether the shard's producers have been kept by release 0.5.0 or a later one from its first write on. */
+    boolean reachesBackToStart() {
+        return !skips.isEmpty() && skips.getFirst().runningMicros() == 0;
+    }
+
     /** That of the last batch. */
     long skippedMicros() {
         return skips.isEmpty() ? 0 : skips.getLast().skippedMicros();

@@ -10,7 +10,6 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.World;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -263,14 +262,18 @@ class ProducerTableTest {
 
     /** Release 0.2.0 logged the entry at position 0, and the checkpoint of 0.3.0 after it has no producer. */
     @Test
-    @KnownBug(id = "loss-936", failsWith = "DATED_AHEAD")
     void aResendOfAMadeUpProducerThatWasDroppedWithoutATraceIsNotCalledUnlogged() {
         long layoutWithoutTimes = -2;
         next = 1;
         ByteBuffer swept = ByteBuffer.wrap(table.checkpoint(next)).putLong(Long.BYTES, layoutWithoutTimes);
         table = ProducerTable.restore(TUNING, swept, nowMicros);
 
-        assertThat(offer(entry(new ProducerId(Long.MAX_VALUE - 10, 10), 1, 0))).isEqualTo(EXPIRED);
+        Entry resend = entry(new ProducerId(Long.MAX_VALUE - 10, 10), 1, 0);
+        assertThat(offer(resend)).isEqualTo(EXPIRED);
+
+        table.times().beginIfEmpty(nowMicros);
+        table = restored(next);
+        assertThat(offer(resend)).as("after a later release's checkpoint").isEqualTo(EXPIRED);
     }
 
     @Test
@@ -335,7 +338,7 @@ class ProducerTableTest {
     void aWatermarkThatAWrongClockRaisedRefusesOnlyWhatWasIssuedBeforeNow() {
         restoreMisdated();
         assertThat(List.of(
-                        entry(ProducerId.claiming(7), 1, 0),
+                        entry(ProducerId.ownerlessClaim(7), 1, 0),
                         entry(ProducerId.claimed(7, 900), 1, 0),
                         entry(new ProducerId(50, 2), 3, 0)))
                 .map(resend -> ((ProducerTable.Resend) offer(resend)).original().position)
@@ -412,7 +415,7 @@ class ProducerTableTest {
         offer(entry(new ProducerId(50, 2), 3, 0));
         sweep(next, DAY);
         offer(entry(PRODUCER, 1, 0));
-        offer(entry(ProducerId.claiming(7), 1, 0));
+        offer(entry(ProducerId.ownerlessClaim(7), 1, 0));
         assertThat(HexFormat.of().formatHex(table.checkpoint(next)))
                 .isEqualTo("0000000000000003fffffffffffffffd" + PRODUCERS_AND_KEYS
                         + "000000140b5d2680ffffffffffffffff00000001" + "0".repeat(32));
@@ -427,9 +430,9 @@ class ProducerTableTest {
         table.times().beginIfEmpty(nowMicros);
 
         sweep(3, nowMicros + KeyTable.KEPT_MICROS);
-        assertThat(match(table, entry(ProducerId.claiming(7), 1, 0))).isInstanceOf(ProducerTable.Resend.class);
+        assertThat(match(table, entry(ProducerId.ownerlessClaim(7), 1, 0))).isInstanceOf(ProducerTable.Resend.class);
         sweep(3, nowMicros + 1);
-        assertThat(match(table, entry(ProducerId.claiming(7), 1, 0))).isEqualTo(FRESH);
+        assertThat(match(table, entry(ProducerId.ownerlessClaim(7), 1, 0))).isEqualTo(FRESH);
         assertThat(match(table, entry(PRODUCER, 1, 0))).isInstanceOf(ProducerTable.Resend.class);
         assertThat(match(table, entry(new ProducerId(50, 2), 3, 0))).isEqualTo(EXPIRED);
     }

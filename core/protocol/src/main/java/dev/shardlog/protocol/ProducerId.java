@@ -19,6 +19,14 @@ public record ProducerId(long issuedMicros, long nonce) {
 
     private static final long CONTINUATIONS = 0xF;
 
+    /** What a claim has in place of a date. */
+    private static final long CLAIM = -Long.MAX_VALUE + 1;
+
+    private static final long OWNERLESS_CLAIM = -Long.MAX_VALUE;
+
+    /** Asking a shard for its last entry gives the newest {@link #ownerlessClaim} that it remembers, of whichever key. */
+    public static final ProducerId ANY_OWNERLESS_CLAIM = ownerlessClaim(0);
+
     /** For a client, which has only its own clock. */
     public static ProducerId issue(Loop loop) {
         return issue(loop, loop.wallMicros());
@@ -44,7 +52,12 @@ public record ProducerId(long issuedMicros, long nonce) {
 
     /** The id under which an idempotency key's first request is logged. A second one is then a resend or a conflict. */
     public static ProducerId claiming(long keyHash) {
-        return new ProducerId(-Long.MAX_VALUE, keyHash);
+        return new ProducerId(CLAIM, keyHash);
+    }
+
+    /** The same up to release 0.6.0, whose claims do not say which token made them. */
+    public static ProducerId ownerlessClaim(long keyHash) {
+        return new ProducerId(OWNERLESS_CLAIM, keyHash);
     }
 
     /** The id of the writes that follow a claim, which the claim's timestamp issues. */
@@ -81,9 +94,9 @@ public record ProducerId(long issuedMicros, long nonce) {
         return issuedMicros < 0;
     }
 
-    /** Whether it comes from {@link #claiming}. */
+    /** Whether it comes from {@link #claiming} or {@link #ownerlessClaim}. */
     public boolean isClaim() {
-        return issuedMicros == -Long.MAX_VALUE;
+        return issuedMicros == CLAIM || issuedMicros == OWNERLESS_CLAIM;
     }
 
     public static ProducerId parse(String text) {

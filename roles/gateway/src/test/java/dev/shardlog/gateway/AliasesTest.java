@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.protocol.Aliases;
-import dev.shardlog.protocol.LogRecord;
-import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.messages.IndexerMessages;
 import dev.shardlog.runtime.Failure;
@@ -18,8 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("slow")
 class AliasesTest {
@@ -150,30 +146,6 @@ class AliasesTest {
         List<Write> claims = served.look(FakeCluster::logged);
         assertThat(claims).hasSize(2);
         assertThat(claims.getLast().doc()).isEqualTo(claims.getFirst().doc());
-    }
-
-    /** Release 0.2.0 logged under the first rules, and kept no history of an alias. */
-    @ParameterizedTest
-    @CsvSource({"live,1,500,the outcome is unknown", "live,3,409,another request", "shop-1,1,409,another request"})
-    void aKeysConflictIsInDoubtOnlyForAnOldClaimThroughAnOldAlias(String name, int rules, int status, String reason) {
-        served.change(cluster -> {
-            cluster.apply(new Command.Put(Map.of(), Map.of(), List.of("former/live")));
-            cluster.logs
-                    .values()
-                    .forEach(log -> log.add(new LogRecord(0, 1, Write.of(Op.CLAIM, "_keys", "k", new byte[0]), rules)));
-            cluster.appendFailure = Failure.conflict("other content");
-        });
-
-        served.start(
-                        "PUT",
-                        "/" + name + "/_doc/a",
-                        "{}".getBytes(UTF_8),
-                        "Authorization",
-                        "Bearer " + Served.TOKEN,
-                        "Idempotency-Key",
-                        "k")
-                .join()
-                .isRefusal(status, reason);
     }
 
     @Test

@@ -294,10 +294,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
 
     @Override
     public CompletableFuture<LastEntries.Last> lastEntry(ProducerId producer, int shard, long deadlineNs) {
-        return later(
-                true,
-                () -> new LastEntries.Last(
-                        shard, 1, 0, logs.get(shard).getLast().position(), false));
+        return later(true, () -> new LastEntries.Last(shard, 0, 0, 0, false));
     }
 
     @Override

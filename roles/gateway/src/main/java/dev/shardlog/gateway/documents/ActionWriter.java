@@ -16,7 +16,6 @@ import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.http.Arrival;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
-import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
@@ -32,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -73,8 +73,6 @@ final class ActionWriter {
     }
 
     private final Loop loop;
-    private final LongSupplier clock;
-    private final long startNs;
     private final ClusterCalls cluster;
     private final DocumentClient documents;
     private final ProducerPool producers;
@@ -82,11 +80,9 @@ final class ActionWriter {
 
     ActionWriter(Loop loop, LongSupplier clock, ClusterCalls cluster, DocumentClient documents) {
         this.loop = loop;
-        this.clock = clock;
-        this.startNs = loop.nowNs();
         this.cluster = cluster;
         this.documents = documents;
-        this.claims = new KeyClaims(cluster, this::deadlineOf);
+        this.claims = new KeyClaims(cluster);
         this.producers = new ProducerPool(loop, clock);
     }
 
@@ -130,7 +126,7 @@ final class ActionWriter {
             return false; // It has no write index, so the write is refused.
         }
         return item.action.verb() == Action.Verb.DELETE
-                ? !item.keepsIndexAbsent() && !Names.isIndex(state, index)
+                ? !item.isPlainDelete() && !Names.isIndex(state, index)
                 : Stream.of(item.action.doc(), item.action.conditions().upsert())
                         .anyMatch(doc -> doc != null && documents.needsGrowth(state, index, doc));
     }
@@ -140,7 +136,8 @@ final class ActionWriter {
             return writeKeyed(state, request, request.key());
         }
         List<Item> deletes = idleDeletes(request.items());
-        return refuseWithoutIndex(state, deletes, request)
+        return findAbsent(state, deletes, request)
+                .thenAccept(absent -> refuse(deletes, absent))
                 .thenCompose(ready -> BulkParts.logInTurn(
                         request.items(),
                         () -> request.deadlineNs() - loop.nowNs() > LEAST_TIME_FOR_PART.toNanos(),
@@ -211,15 +208,22 @@ final class ActionWriter {
                 .toList();
     }
 
-    private CompletableFuture<Done> refuseWithoutIndex(ClusterState state, List<Item> deletes, Request request) {
+    /** The places of the deletes that have no index. */
+    private CompletableFuture<BitSet> findAbsent(ClusterState state, List<Item> deletes, Request request) {
         List<Item> doubted = withoutIndex(state, deletes);
         return doubted.isEmpty()
-                ? Done.now()
+                ? completedFuture(new BitSet())
                 : loop.within(timeToAnswer(request), "looking for the index", documents.stateAfterWrites())
                         .thenApply(latest -> {
-                            withoutIndex(latest, doubted).forEach(item -> item.failure = Names.noSuchIndex(item.index));
-                            return Done.DONE;
+                            Set<Item> absent = new HashSet<>(withoutIndex(latest, doubted));
+                            return IntStream.range(0, deletes.size())
+                                    .filter(place -> absent.contains(deletes.get(place)))
+                                    .collect(BitSet::new, BitSet::set, BitSet::or);
                         });
+    }
+
+    private static void refuse(List<Item> deletes, BitSet absent) {
+        absent.stream().mapToObj(deletes::get).forEach(item -> item.failure = Names.noSuchIndex(item.index));
     }
 
     /** The index may have been deleted before this node heard of it. A replica says only that it has no such document. */
@@ -251,66 +255,43 @@ final class ActionWriter {
     }
 
     private CompletableFuture<List<Ack>> writeKeyed(ClusterState state, Request request, IdempotencyKey key) {
-        return claims.claim(state, request, key).thenCompose(claim -> {
-            long hash = claim.key().hash();
-            long claimMicros = claim.ack().timestamp();
-            return adapterOf(state, request, claim.ack())
-                    .thenCompose(adapter -> log(
+        List<Item> deletes = idleDeletes(request.items());
+        return findAbsent(state, deletes, request)
+                .thenCompose(absent -> request.offload()
+                        .until(deadlineOf(request))
+                        .run(request.bytes(), () -> IdempotencyKey.digestOf(request.items()))
+                        .thenCompose(digest -> claims.claim(
+                                key,
+                                key.shard(state.shards().size()),
+                                digest,
+                                deletes.isEmpty() ? null : absent,
+                                () -> deadlineOf(request))))
+                .thenCompose(claim -> {
+                    refuse(deletes, claim.absent());
+                    long hash = key.hash();
+                    long claimMicros = claim.ack().timestamp();
+                    return log(
                             request,
                             ProducerId.claimed(hash, claimMicros),
                             1,
                             new ProducerId(claimMicros, hash),
-                            adapter))
-                    .thenCompose(logged -> findOutcomes(state, request))
-                    .thenCompose(acks -> documents
-                            .stateForWriting()
-                            .thenAccept(latest -> dateTerms(latest, request.items()))
-                            .thenCompose(dated -> keepFirstTerms(request, claim.ack()))
-                            .thenApply(done -> acks));
-        });
-    }
-
-    /** A resend across an upgrade has to log the same entries, so where the claim's rules could change one, they are never guessed. */
-    private CompletableFuture<Numbered.Adapter> adapterOf(ClusterState state, Request request, Ack claim) {
-        if (!mayPredateUpgrade(claim) || !claims.rulesMatter(state, request)) {
-            return completedFuture(keepingTermsApart(state));
-        }
-        return loop.within(
-                        Duration.ofNanos(deadlineOf(request) - loop.nowNs()),
-                        "reading the claim",
-                        claims.rulesOf(claim))
-                .thenApply(rules -> rules < LogRecord.FIFTH_RULES ? Numbered.Adapter.NONE : keepingTermsApart(state));
+                            keepingTermsApart(state));
+                })
+                .thenCompose(logged -> findOutcomes(state, request))
+                .thenCompose(acks -> documents.stateForWriting().thenApply(latest -> {
+                    dateTerms(latest, request.items());
+                    return acks;
+                }));
     }
 
     /** Gives each write the term that its index had at the write's position, so that every copy of the request gets the same. */
     private void dateTerms(ClusterState latest, List<Item> items) {
-
         for (Item item : items) {
             Ack ack = item.ack;
             if (ack != null && item.index.equals(item.action.name())) {
                 item.term = documents.access.terms.at(latest, item.index, ack);
             }
         }
-    }
-
-    /** A resend across an upgrade gets the terms of its first answer. An index always takes its own, so they stand if the claim cannot be read. */
-    private CompletableFuture<?> keepFirstTerms(Request request, Ack claim) {
-        List<Item> items = request.items();
-        if (!mayPredateUpgrade(claim) || items.stream().noneMatch(item -> item.term > PrimaryTerms.PLAIN)) {
-            return Done.now();
-        }
-        return loop.within(timeToAnswer(request), "reading the claim", claims.rulesOf(claim))
-                .exceptionally(unread -> LogRecord.LATEST_RULES)
-                .thenAccept(rules -> {
-                    if (rules < LogRecord.RARE_DATES_RULES) {
-                        items.forEach(item -> item.term = PrimaryTerms.PLAIN);
-                    }
-                });
-    }
-
-    /** An upgrade is a full stop, so only a claim that is older than this process can have earlier rules. */
-    private boolean mayPredateUpgrade(Ack claim) {
-        return claim.timestamp() < clock.getAsLong() - (loop.nowNs() - startNs) / 1000;
     }
 
     /** A held write may get another index, so this is decided with each version of the aliases that it is sent by. */

@@ -50,15 +50,12 @@ final class Item {
         return action.verb() == Action.Verb.DELETE && !action.conditions().isExternal();
     }
 
-    boolean keepsIndexAbsent() {
-        return !keyed && isPlainDelete();
-    }
-
     Write toWrite() {
         Conditions conditions = action.conditions();
         if (keyed) {
             conditions = conditions.with(Conditions.KEYED);
-        } else if (keepsIndexAbsent()) {
+        }
+        if (isPlainDelete()) {
             conditions = conditions.with(Conditions.KEEP_ABSENT);
         }
         return new Write(action.verb().op, action.name(), requireNonNull(id), action.doc(), conditions.encode());

@@ -1,163 +1,137 @@
 package dev.shardlog.gateway.documents;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.client.Numbered;
-import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.documents.mapping.AliasHistory;
+import dev.shardlog.documents.values.Json;
 import dev.shardlog.gateway.calls.ClusterCalls;
+import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.protocol.Ack;
-import dev.shardlog.protocol.Aliases;
-import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Binds an {@link IdempotencyKey} to its request, or finds that it is bound to another. It lives on the loop.
  *
- * <p>Release 0.2.0 hashed the index behind an alias into a claim, and kept no history of aliases. So after a conflict the indexes that
- * the aliases are known to have had are tried, and a claim of that release which matches none may still be this request's.
+ * <p>A claim also settles which of the request's deletes found no index. Those are not logged, and every copy has to leave out the
+ * same ones, even if the index has been made or deleted since.
  */
 final class KeyClaims {
+    /**
+     * It is the same for every copy of the request.
+     *
+     * @param absent the places, among the request's deletes, of those that found no index
+     */
+    record Claim(Ack ack, BitSet absent) {}
+
     private static final Duration READ_WAIT = Duration.ofSeconds(1);
+    private static final String REQUEST = "request";
+    private static final String ABSENT = "absent";
 
     private final ClusterCalls cluster;
-    private final ToLongFunction<ActionWriter.Request> deadlines;
-    private final AliasHistory history = new AliasHistory();
 
-    KeyClaims(ClusterCalls cluster, ToLongFunction<ActionWriter.Request> deadlines) {
+    /** The shards that are known to remember no ownerless claim. They never get one again. */
+    private final BitSet pastUpgrade = new BitSet();
+
+    KeyClaims(ClusterCalls cluster) {
         this.cluster = cluster;
-        this.deadlines = deadlines;
     }
 
-    /** The key as its request is logged under it, and the ack of its claim. Both are the same for every copy of the request. */
-    record Claim(IdempotencyKey key, Ack ack) {}
-
-    CompletableFuture<Claim> claim(ClusterState state, ActionWriter.Request request, IdempotencyKey key) {
-        CompletableFuture<Claim> claimed = key.scope().isEmpty()
-                ? orOnConflict(ownClaim(request, key), () -> earlierClaim(state, request, key))
-                : scopedClaim(state, request, key);
-        return orOnConflict(
-                claimed,
-                () -> mayBeOwnClaim(state, request, key)
-                        .thenCompose(doubt -> failedFuture(doubt ? unknown() : conflict())));
-    }
-
-    /** Before an upgrade from 0.5.0, this very request may have claimed the key without its scope. */
-    private CompletableFuture<Claim> scopedClaim(ClusterState state, ActionWriter.Request request, IdempotencyKey key) {
-        return lastClaim(state, request, key.unscoped()).thenCompose(seen -> {
-            Supplier<CompletableFuture<Claim>> own = () -> ownClaim(request, key);
-            if (seen.sequence() == 0) {
-                return own.get();
-            }
-            // At another position, the claim that was seen has just expired.
-            Supplier<CompletableFuture<Claim>> earlier = () -> earlierClaim(state, request, key.unscoped())
-                    .thenCompose(claim -> claim.ack().position() == seen.position()
-                            ? completedFuture(claim)
-                            : failedFuture(conflict()));
-            return lastClaim(state, request, key)
-                    .thenCompose(last ->
-                            last.sequence() == 0 ? orOnConflict(earlier.get(), own) : orOnConflict(own.get(), earlier));
-        });
-    }
-
-    private static CompletableFuture<Claim> orOnConflict(
-            CompletableFuture<Claim> first, Supplier<CompletableFuture<Claim>> next) {
-        return first.exceptionallyCompose(
-                error -> Failure.of(error).kind() == Failure.Kind.CONFLICT ? next.get() : failedFuture(error));
-    }
-
-    private CompletableFuture<LastEntries.Last> lastClaim(
-            ClusterState state, ActionWriter.Request request, IdempotencyKey key) {
-        return cluster.lastEntry(
-                ProducerId.claiming(key.hash()), key.shard(state.shards().size()), deadlines.applyAsLong(request));
-    }
-
-    private CompletableFuture<Claim> ownClaim(ActionWriter.Request request, IdempotencyKey key) {
-        return append(request, key, () -> key.claim(request.items()));
-    }
-
-    /** Tries the next naming after each conflict. */
-    private CompletableFuture<Claim> earlierClaim(
-            ClusterState state, ActionWriter.Request request, IdempotencyKey key) {
-        CompletableFuture<Claim> found = failedFuture(conflict());
-        for (Map<String, String> naming : IdempotencyKey.namings(request.items(), history.of(state))) {
-            found = orOnConflict(found, () -> append(request, key, () -> key.earlierClaim(request.items(), naming)));
-        }
-        return found;
-    }
-
-    private CompletableFuture<Claim> append(ActionWriter.Request request, IdempotencyKey key, Supplier<Write> making) {
-        return request.offload()
-                .until(deadlines.applyAsLong(request))
-                .run(request.bytes(), making)
-                .thenCompose(claim -> cluster.append(new Numbered(
-                        ProducerId.claiming(key.hash()),
-                        1,
-                        List.of(claim),
-                        deadlines.applyAsLong(request),
-                        Numbered.Sender.CLIENT)))
-                .thenApply(appended -> new Claim(key, appended.all().getFirst()));
-    }
-
-    /** The claim's record tells which release logged it. If that is gone, the doubt remains. */
-    private CompletableFuture<Boolean> mayBeOwnClaim(
-            ClusterState state, ActionWriter.Request request, IdempotencyKey key) {
-        if (request.items().stream()
-                .map(item -> item.action.name())
-                .distinct()
-                .noneMatch(name -> AliasHistory.mayPredate(state, name))) {
-            return completedFuture(false);
-        }
-        int shard = key.shard(state.shards().size());
-        return lastClaim(state, request, key)
-                .thenCompose(last -> last.sequence() == 0
-                        ? failedFuture(Failure.retryable("the key has just expired"))
-                        : read(shard, last.position()))
-                .handle((claim, error) -> {
-                    if (error != null && Failure.of(error).kind() != Failure.Kind.GONE) {
-                        throw Failure.of(error);
+    /**
+     * @param digest the request's
+     * @param absent as this copy finds it; null if the request has no delete that depends on it
+     */
+    CompletableFuture<Claim> claim(
+            IdempotencyKey key, int shard, String digest, @Nullable BitSet absent, LongSupplier deadlineNs) {
+        ProducerId producer = ProducerId.claiming(key.hash());
+        BitSet found = absent == null ? new BitSet() : absent;
+        List<Write> claim = List.of(Write.of(Op.CLAIM, IdempotencyKey.INDEX, key.sha256(), encode(digest, found)));
+        return refuseIfOwnerless(key, shard, deadlineNs)
+                .thenCompose(free -> cluster.append(
+                        new Numbered(producer, 1, claim, deadlineNs.getAsLong(), Numbered.Sender.CLIENT)))
+                .thenApply(appended -> new Claim(appended.all().getFirst(), found))
+                .exceptionallyCompose(error -> {
+                    if (Failure.of(error).kind() != Failure.Kind.CONFLICT) {
+                        return failedFuture(error);
                     }
-                    return error != null || claim.rules() == LogRecord.FIRST_RULES;
+                    return absent == null
+                            ? failedFuture(conflict())
+                            : read(producer, shard, deadlineNs).thenApply(first -> join(shard, first, digest));
                 });
     }
 
-    /** Whether the rules under which a key was claimed can change what its request logs. */
-    boolean rulesMatter(ClusterState state, ActionWriter.Request request) {
-        Aliases aliases = history.of(state);
-        return request.items().stream()
-                .filter(item -> item.action.conditions().needsPlainTerm())
-                .map(item -> item.action.name())
-                .distinct()
-                .anyMatch(name -> aliases.byName().containsKey(name)
-                        && AliasHistory.hasMoved(state, aliases, name, aliases.version()));
-    }
-
-    /** The rules that a claim was logged under. If cleanup has taken it, nothing tells, and the latest are assumed. */
-    CompletableFuture<Integer> rulesOf(Ack claim) {
-        return read(claim.shard(), claim.position()).thenApply(LogRecord::rules).exceptionally(error -> {
-            Failure failure = Failure.of(error);
-            if (failure.kind() != Failure.Kind.GONE) {
-                throw failure;
+    /** To join such a claim could drop another token's write, and to pass it by could double this token's own. */
+    private CompletableFuture<Done> refuseIfOwnerless(IdempotencyKey key, int shard, LongSupplier deadlineNs) {
+        if (pastUpgrade.get(shard)) {
+            return Done.now();
+        }
+        return isRemembered(ProducerId.ANY_OWNERLESS_CLAIM, shard, deadlineNs).thenCompose(any -> {
+            if (!any) {
+                pastUpgrade.set(shard);
+                return Done.now();
             }
-            return LogRecord.LATEST_RULES;
+            CompletableFuture<Done> free = Done.now();
+            for (ProducerId claim : key.ownerlessClaims()) {
+                free = free.thenCombine(isRemembered(claim, shard, deadlineNs), (done, taken) -> {
+                    if (taken) {
+                        throw unknown("this " + IdempotencyKey.HEADER
+                                + " was used before the upgrade, by a token that is not on record");
+                    }
+                    return done;
+                });
+            }
+            return free;
         });
     }
 
-    private CompletableFuture<LogRecord> read(int shard, long position) {
-        return cluster.read(shard, position, 1, READ_WAIT)
+    private CompletableFuture<Boolean> isRemembered(ProducerId claim, int shard, LongSupplier deadlineNs) {
+        return cluster.lastEntry(claim, shard, deadlineNs.getAsLong()).thenApply(last -> last.sequence() > 0);
+    }
+
+    private CompletableFuture<LogRecord> read(ProducerId claim, int shard, LongSupplier deadlineNs) {
+        return cluster.lastEntry(claim, shard, deadlineNs.getAsLong())
+                .thenCompose(last -> last.sequence() == 0
+                        ? failedFuture(Failure.retryable("the key has just expired"))
+                        : cluster.read(shard, last.position(), 1, READ_WAIT))
                 .thenApply(excerpt -> excerpt.decode(1).records().stream()
                         .findFirst()
-                        .orElseThrow(() -> Failure.retryable("the key's first use could not be read")));
+                        .orElseThrow(() -> Failure.retryable("the key's first use could not be read")))
+                .exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    throw failure.kind() == Failure.Kind.GONE
+                            ? unknown("cleanup has taken the first use of this " + IdempotencyKey.HEADER
+                                    + ", which was for other actions, or was before an index of these came or went")
+                            : failure;
+                });
+    }
+
+    private static byte[] encode(String digest, BitSet absent) {
+        ObjectNode doc = Json.object().put(REQUEST, digest);
+        return Json.write(
+                absent.isEmpty() ? doc : doc.put(ABSENT, HexFormat.of().formatHex(absent.toByteArray())));
+    }
+
+    private static Claim join(int shard, LogRecord first, String digest) {
+        JsonNode doc = StrictJson.readTree(first.write().doc());
+        if (!doc.path(REQUEST).asString("").equals(digest)) {
+            throw conflict();
+        }
+        return new Claim(
+                new Ack(shard, first.position(), first.timestamp()),
+                BitSet.valueOf(HexFormat.of().parseHex(doc.path(ABSENT).asString(""))));
     }
 
     private static Failure conflict() {
@@ -166,11 +140,8 @@ final class KeyClaims {
     }
 
     /** A 500, since a client would resend after a 503 until the key has expired, and the request would then be logged again. */
-    private static Failure unknown() {
-        return new Failure(
-                        Failure.Kind.INTERNAL,
-                        "the outcome is unknown: release 0.2.0 took this " + IdempotencyKey.HEADER
-                                + ", either for another request, or for this one while its alias had another index. Nothing is logged now")
+    private static Failure unknown(String reason) {
+        return new Failure(Failure.Kind.INTERNAL, "the outcome is unknown: " + reason + ". Nothing is logged now")
                 .as("outcome_unknown_exception");
     }
 }

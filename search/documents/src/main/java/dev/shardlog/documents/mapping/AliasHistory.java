@@ -143,15 +143,6 @@ public final class AliasHistory {
                 : past.getLast().generation() > 0;
     }
 
-    /** Whether a name may have been an alias before its history begins, as under 0.2.0, which kept none. */
-    public static boolean mayPredate(ClusterState state, String name) {
-        List<Target> past = pastOf(state, name).targets();
-        if (past.isEmpty()) {
-            return Names.isAlias(state, name) || Names.of(state, name).generation() > 0;
-        }
-        return !name.equals(past.getLast().index()) || past.getLast().generation() > 0;
-    }
-
     /** Adds the next version to a command that takes the names' turn. */
     static void advance(ClusterState state, Map<String, byte[]> writes) {
         writes.put(VERSION, Wire.encode(nextVersion(state)));

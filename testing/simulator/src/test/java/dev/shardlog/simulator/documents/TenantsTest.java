@@ -7,6 +7,7 @@ import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.Router;
 import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.UsedNames;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Network;
@@ -16,18 +17,23 @@ import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.Scene;
 import dev.shardlog.simulator.SimCluster;
 import dev.shardlog.simulator.resends.EarlierClaims;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens that are limited to different indexes learn nothing of each other. */
 class TenantsTest {
-    private static final String EARLIER_DIGEST = "7fa5075bf19058324198f8299132038bb3adabf2207e50aed8dd995321828aef";
+    private static final String SALE = "{\"n\":1}";
 
     private final Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 1, 1, Duration.ofDays(1)), "brokers");
     private final Http http = new Http(scene.cluster, "shop");
@@ -46,8 +52,28 @@ class TenantsTest {
         assertThat(other.status()).isEqualTo(201);
         assertThat(send(b, "POST /b/_doc", "{\"n\":1}").json()).isEqualTo(other.json());
         assertThat(send(a, "POST /a/_doc", "{\"n\":2}").status()).isEqualTo(409);
-        assertThat(send(token("a-renewed", "a"), "POST /a/_doc", "{\"n\":1}").json())
-                .isEqualTo(first.json());
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = "a")
+    void twoTokensWithTheSameLimitsBothStoreEqualWritesUnderOneKey(String index) {
+        List<Http.Answer> sales = Stream.of("till", "kiosk")
+                .map(name -> send(token(name, index), "POST /a/_doc?refresh", SALE))
+                .toList();
+
+        assertThat(sales).extracting(Http.Answer::status).containsOnly(201);
+        assertThat(http.await("GET /a/_count", "").get("count").asInt()).isEqualTo(2);
+    }
+
+    @Test
+    void aTokenThatIsMadeAgainUnderItsNameResendsWhateverItsLimits() {
+        Http.Answer first = send(token("till", "a"), "POST /a/_doc", SALE);
+
+        for (String index : Arrays.asList("a", "a*", null)) {
+            http.await("DELETE /_tokens/till", "");
+            assertThat(send(token("till", index), "POST /a/_doc", SALE).json()).isEqualTo(first.json());
+        }
     }
 
     @Test
@@ -62,30 +88,42 @@ class TenantsTest {
         assertThat(send(till, "POST /a/_doc", "{\"n\":1}").json()).isEqualTo(own.json());
     }
 
-    /** A document's id comes from its claim, so tokens of two scopes get the same one only if both go on under the earlier claim. */
-    @Test
-    void aResendOfWhatWasClaimedWithoutAScopeCountsOnce() {
-        EarlierClaims.log(scene.world, scene.cluster, "order-1", EARLIER_DIGEST);
-        String till = token("till", "a");
+    /** The first column has the indexes that 0.6.0 scoped the claim by. Earlier releases scoped none. */
+    @ParameterizedTest
+    @CsvSource({"'',", "'',a", "a,a"})
+    void aKeyThatWasClaimedBeforeTheUpgradeHasAnUnknownOutcomeUntilItExpires(String scope, String index) {
+        EarlierClaims.log(scene.world, scene.cluster, "order-1", scope);
+        String till = token("till", index);
 
-        Http.Answer first = send(till, "POST /a/_doc", "{\"n\":1}");
-        assertThat(first.status()).isEqualTo(201);
-        assertThat(send(token("all", null), "POST /a/_doc", "{\"n\":1}").json()).isEqualTo(first.json());
-        send(till, "POST /a/_doc", "{\"n\":2}");
-        assertThat(send(till, "POST /a/_doc", "{\"n\":1}").json()).isEqualTo(first.json());
+        for (String token : List.of(till, token("kiosk", index))) {
+            assertOutcomeIsUnknown(token);
+        }
+        // The first takeover reads the claim, and the second a checkpoint.
+        for (int takeover = 0; takeover < 2; takeover++) {
+            scene.cluster.reboot(scene.cluster.state().shard(0).owner());
+            scene.cluster.awaitGreen();
+            assertOutcomeIsUnknown(till);
+        }
+        assertThat(http.await("GET /_log/shards/0/records", "").findValuesAsString("op"))
+                .containsExactly("claim");
+
+        scene.world.runFor(Limits.KEY_LIFETIME.plusSeconds(20));
+        assertThat(send(till, "POST /a/_doc", SALE).status()).isEqualTo(201);
+    }
+
+    private void assertOutcomeIsUnknown(String token) {
+        Http.Answer answer = send(token, "POST /a/_doc", SALE);
+        assertThat(answer.status()).isEqualTo(500);
+        assertThat(answer.json().at("/error/type").asString()).isEqualTo("outcome_unknown_exception");
     }
 
     @Test
-    @KnownBug(id = "loss-857", failsWith = "the second token's document")
-    void twoTokensDoNotBothJoinAClaimWithoutAScope() {
-        EarlierClaims.log(scene.world, scene.cluster, "order-1", EARLIER_DIGEST);
-        Http.Answer first = send(token("till", "a"), "POST /a/_doc", "{\"n\":1}");
-        Http.Answer second = send(token("kiosk", "a*"), "POST /a/_doc", "{\"n\":1}");
+    void aClaimFromBeforeTheUpgradeHoldsUpNoOtherKey() {
+        EarlierClaims.log(scene.world, scene.cluster, "order-1", "a");
+        EarlierClaims.log(scene.world, scene.cluster, "order-2", "");
 
-        assertThat(first.status()).isEqualTo(201);
-        assertThat(second.json().get("_id"))
-                .as("the second token's document")
-                .isNotEqualTo(first.json().get("_id"));
+        assertThat(send(token("other", "b"), "POST /b/_doc", SALE).status()).isEqualTo(201);
+        assertOutcomeIsUnknown(token("till", "a"));
     }
 
     @Test

@@ -22,7 +22,6 @@ import dev.shardlog.simulator.Clients;
 import dev.shardlog.simulator.Http;
 import dev.shardlog.simulator.PatientCall;
 import dev.shardlog.simulator.SimCluster;
-import dev.shardlog.simulator.resends.EarlierClaims;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
@@ -496,26 +495,6 @@ class NameChangesTest {
         assertThat(answer.json().path("result").asString("")).isEqualTo("not_found");
     }
 
-    /** Release 0.2.0 logged the same claim for a request through an alias as for one to its index. */
-    @Test
-    void aKeyThatWasClaimedUnderTheIndexsNameIsResentThroughItsAlias() {
-        Http.Answer first = postToBlueAsAnEarlierRelease();
-        Http.Answer again = keyed("POST /shop/_doc", "{}");
-
-        assertThat(again.json()).isEqualTo(first.json());
-        assertThat(keyed("POST /shop/_doc", "{\"other\":1}").status()).isEqualTo(409);
-        assertThat(count("blue")).isOne();
-    }
-
-    @Test
-    void aKeyThatWasClaimedUnderTheIndexsNameIsResentThroughAnAliasThatHasMoved() {
-        Http.Answer first = postToBlueAsAnEarlierRelease();
-        assertThat(keyed("POST /shop/_doc", "{}").status()).isEqualTo(201);
-        http.await("PUT /green", "{\"aliases\":{\"shop\":{\"is_write_index\":true}}}");
-
-        assertThat(keyed("POST /shop/_doc", "{}").json()).isEqualTo(first.json());
-    }
-
     @Test
     void aNewKeyIsBoundToTheNameThatItsRequestGave() {
         assertThat(keyed("POST /blue/_doc", "{}").status()).isEqualTo(201);
@@ -540,12 +519,6 @@ class NameChangesTest {
         assertThat(world.await(declared).status())
                 .as("the answer to the declaration")
                 .isNotEqualTo(200);
-    }
-
-    private Http.Answer postToBlueAsAnEarlierRelease() {
-        EarlierClaims.log(
-                world, cluster, "order-17", "c2373d5a41dcbbf6c7db369c98e8d96c48c6b53f2a9b45dd30824bcd2da74c3e");
-        return keyed("POST /blue/_doc", "{}");
     }
 
     private Http.Answer keyed(String route, String body) {

@@ -14,20 +14,26 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 
-/** Claims an idempotency key as releases up to 0.5.0 did. */
+/** Claims an idempotency key as releases up to 0.6.0 did. */
 public final class EarlierClaims {
     private EarlierClaims() {}
 
-    /** @param digest the request's, as 0.5.0 has logged it */
-    public static void log(World world, SimCluster cluster, String idempotencyKey, String digest) {
-        SimNode sender = world.start("earlier-release");
-        String key = HexFormat.of().formatHex(Bytes.newSha256().digest(idempotencyKey.getBytes(UTF_8)));
-        byte[] claim = ("{\"request\":\"" + digest + "\"}").getBytes(UTF_8);
+    /** @param scope the indexes that 0.6.0 scoped it by, or empty */
+    public static void log(World world, SimCluster cluster, String idempotencyKey, String scope) {
+        SimNode sender = world.start("earlier-release-" + idempotencyKey);
+        String key = sha256(idempotencyKey);
+        long hash = HexFormat.fromHexDigitsToLong(key, 0, 16)
+                ^ (scope.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(sha256(key + scope), 0, 16));
+        byte[] claim = ("{\"request\":\"" + sha256("some request") + "\"}").getBytes(UTF_8);
         world.await(new Router(sender, sender.network(), cluster.state().routes())
                 .appendNumbered(
-                        ProducerId.claiming(HexFormat.fromHexDigitsToLong(key, 0, 16)),
+                        new ProducerId(-Long.MAX_VALUE, hash),
                         1,
                         List.of(Write.of(Op.CLAIM, "_keys", key, claim)),
                         Duration.ofSeconds(10)));
+    }
+
+    private static String sha256(String text) {
+        return HexFormat.of().formatHex(Bytes.newSha256().digest(text.getBytes(UTF_8)));
     }
 }

@@ -86,13 +86,59 @@ class KeyedResendTest {
         assertThat(send("plain/_doc/%d", 0)).isEqualTo(first);
     }
 
+    @Test
+    void aDeleteNeitherMakesItsIndexNorTouchesOneThatIsMadeLater() {
+        JsonNode first = keyed("DELETE /later/_doc/1", "");
+        assertThat(first.at("/error/type").asString("")).isEqualTo("index_not_found_exception");
+        assertThat(scene.ask("GET /_mapping", "").propertyNames()).doesNotContain("later");
+
+        assertThat(scene.ask("PUT /later/_doc/1", "{}").required("_version").asInt())
+                .isOne();
+
+        assertThat(keyed("DELETE /later/_doc/1", "")).isEqualTo(first);
+        assertThat(scene.ask("GET /later/_doc/1", "").required("found").asBoolean())
+                .isTrue();
+        assertThat(keyed("DELETE /later/_doc/2", "").at("/error/type").asString(""))
+                .isEqualTo("idempotency_conflict_exception");
+    }
+
+    @Test
+    void aBulkKeepsItsItemsWhileTheIndexesOfItsDeletesComeAndGo() {
+        scene.ask("PUT /going/_doc/1", "{}");
+        String bulk = """
+                {"delete":{"_index":"going","_id":"1"}}
+                {"delete":{"_index":"coming","_id":"1"}}
+                {"index":{"_index":"made"}}
+                {}
+                """;
+        JsonNode first = keyed("POST /_bulk", bulk).required("items");
+        assertThat(first.findValuesAsString("status")).containsExactly("200", "404", "201");
+        assertThat(scene.ask("GET /_mapping", "").propertyNames())
+                .contains("made")
+                .doesNotContain("coming");
+
+        scene.ask("PUT /coming/_doc/1", "{}");
+        scene.ask("DELETE /going", "");
+
+        assertThat(keyed("POST /_bulk", bulk).required("items")).isEqualTo(first);
+        assertThat(scene.ask("GET /_mapping", "").propertyNames()).doesNotContain("going");
+    }
+
+    private JsonNode keyed(String route, String body) {
+        return keyed(route, body, "order");
+    }
+
+    private JsonNode keyed(String route, String body, String key) {
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        scene.http.sendTo("writer-2", route, body, key, answer::complete);
+        return scene.world.await(answer).json();
+    }
+
     private List<JsonNode> sendAll(String path) {
         return IntStream.range(0, 8).mapToObj(number -> send(path, number)).toList();
     }
 
     private JsonNode send(String path, int number) {
-        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
-        scene.http.sendTo("writer-2", "PUT /" + path.formatted(number), "{}", "order-" + number, answer::complete);
-        return scene.world.await(answer).json();
+        return keyed("PUT /" + path.formatted(number), "{}", "order-" + number);
     }
 }
