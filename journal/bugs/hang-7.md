@@ -37,7 +37,7 @@ A planned cut waits for a roll. If an urgent cut replaces a roll and the metadat
 
 **Limit.** After `recover`, a rebuild takes the roll's segment if it reaches as far as the old one. If the old one reaches further, it keeps the records, and their name changes. Cutting it short could drop writes that an heir had shown.
 
-**Wrong guesses.** A note alone is not enough: after a cut has replaced the roll, a takeover would adopt a segment that lacks released writes. Hence `OpenSegment.withholdFrom`.
+**Wrong guesses.** A note alone is not enough: after a cut has replaced the roll, a takeover would adopt a segment that lacks released writes. Hence `OpenSegment.abandonRollTo`.
 Noting only the batches after the link's proposal would leave the earlier ones unnamed on a shard that then falls idle.
 
 These were rejected on paper:

@@ -115,12 +115,21 @@ inline sweep() {
 
 #define ROLLING (BRIDGING && rolled[next])
 
-/* The writes of an abandoned roll count only together with a later one. */
+#define LAST_NOTE NOTE(current, confirmed[current] - 1)
+#define UNSETTLED (ENDS_IN_ROLL(current, confirmed[current]) && LAST_NOTE != next)
+
+/* The writes of an abandoned roll count only once its segment has them too, or together with a later one. */
 #ifdef WITHOUT_WITHHOLDING
 #define IN_CURRENT confirmed[current]
 #else
-#define LAST_NOTE NOTE(current, confirmed[current] - 1)
-#define IN_CURRENT ((ENDS_IN_ROLL(current, confirmed[current]) && LAST_NOTE != next) -> start[LAST_NOTE] : confirmed[current])
+#define IN_CURRENT (UNSETTLED -> MIN(confirmed[current], confirmed[LAST_NOTE]) : confirmed[current])
+#endif
+
+/* Until that later one, readers are not told which segment holds them. */
+#ifdef WITHOUT_MARK_AT_ROLL
+#define SETTLED released
+#else
+#define SETTLED (UNSETTLED -> MIN(released, start[LAST_NOTE]) : released)
 #endif
 
 #ifdef WITHOUT_FINISHING_ROLLS
@@ -138,9 +147,9 @@ inline sweep() {
 #endif
 
 #ifdef WITHOUT_MARK_AT_CUT
-#define MARK released
+#define MARK SETTLED
 #else
-#define MARK (BRIDGING -> MIN(released, start[next]) : released)
+#define MARK (BRIDGING -> MIN(SETTLED, start[next]) : SETTLED)
 #endif
 
 #ifdef WITHOUT_ROLL_WAIT
@@ -265,7 +274,8 @@ proctype Owner(byte me) {
     :: d_step { /* Hear that the link never will, and withdraw the cut. */
            current != NONE && BRIDGING && proposed[next] && MAY_WITHDRAW;
            next = NONE;
-           reveal(current, released);
+           mark = SETTLED;
+           reveal(current, mark);
        }
     :: d_step { /* Hear that the link has committed. */
            BRIDGING && linked[next] && !finished[next];

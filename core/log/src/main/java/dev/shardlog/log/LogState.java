@@ -102,25 +102,29 @@ sealed interface LogState {
 
     /** Call it before a cut. A takeover would still finish the roll if the old segment ended with one of its batches. */
     default void abandonRoll() {
-        if (this instanceof Rolling(OpenSegment old, Link link, OpenSegment next)) {
-            next.close();
-            old.withholdFrom(link.end().length());
+        if (this instanceof Rolling(OpenSegment old, Link _, OpenSegment next)) {
+            old.abandonRollTo(next);
         }
     }
 
     /** See {@link ShardLog#unlinked}. */
     default @Nullable Segment unlinked() {
         Link link = link();
-        return link != null && (link.roll() || this instanceof Announced) ? link.next() : null;
+        boolean isSure = link != null
+                && (link.roll() || this instanceof Announced)
+                && requireNonNull(current()).unsettledFrom() >= link.next().start();
+        return isSure ? requireNonNull(link).next() : null;
     }
 
     /** See {@link ShardLog#mark}. */
     default Mark markAt(long tail) {
         Link link = link();
+        OpenSegment current = requireNonNull(current());
+        long settled = Math.min(tail, current.unsettledFrom());
         return link == null
-                ? new Mark(requireNonNull(current()).segment.id(), tail)
+                ? new Mark(current.segment.id(), settled)
                 : new Mark(
-                        requireNonNull(link.last()), Math.min(tail, link.next().start()));
+                        requireNonNull(link.last()), Math.min(settled, link.next().start()));
     }
 
     /**

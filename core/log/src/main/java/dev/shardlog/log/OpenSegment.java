@@ -9,6 +9,9 @@ import java.util.ArrayDeque;
 
 /** A segment that this writer is appending to, and how far it has got. */
 public final class OpenSegment implements Loglet.Listener {
+    /** A roll that a cut has replaced. A takeover still finishes it if this segment ends with one of its batches, up to {@code until}. */
+    private record AbandonedRoll(OpenSegment next, long until) {}
+
     final Segment segment;
     private final long openedNs;
     private final Loglet.Appender appender;
@@ -17,13 +20,11 @@ public final class OpenSegment implements Loglet.Listener {
     /** Where each block above the confirmed length ends. */
     private final ArrayDeque<Long> unconfirmed = new ArrayDeque<>();
 
+    /** Those after whose batches nothing is confirmed yet, oldest first. */
+    private final ArrayDeque<AbandonedRoll> abandoned = new ArrayDeque<>(0);
+
     private long appendedLength;
     private long confirmedLength;
-    /** What is confirmed, less what is withheld. */
-    private long durableLength;
-
-    private long withheldFrom;
-    private long withheldUntil;
     private long bytes;
     private boolean broken;
     private boolean misled;
@@ -50,7 +51,7 @@ public final class OpenSegment implements Loglet.Listener {
             public void close() {}
         };
         this.appendedLength = segment.openingLength();
-        this.durableLength = appendedLength;
+        this.confirmedLength = appendedLength;
         this.bytes = bytes;
         this.broken = true;
     }
@@ -89,16 +90,26 @@ public final class OpenSegment implements Loglet.Listener {
             broken = true;
         } else {
             confirmedLength = tail;
-            durableLength = tail <= withheldUntil ? Math.min(tail, withheldFrom) : tail;
+            while (!abandoned.isEmpty() && abandoned.getFirst().until() < tail) {
+                abandoned.removeFirst().next().close();
+            }
         }
         onProgress.run();
     }
 
-    /** The blocks that it has been given from this offset on count as durable only together with a later one. */
-    void withholdFrom(long offset) {
-        require(durableLength <= offset, "nothing that has counted as durable is withheld");
-        withheldFrom = durableLength < withheldUntil ? withheldFrom : offset;
-        withheldUntil = appendedLength;
+    /** The batches that a roll has carried into {@code next} count as durable once they are so there too, or with a later block here. */
+    void abandonRollTo(OpenSegment next) {
+        require(durableUntil() <= next.segment.start(), "nothing that has counted as durable is withheld");
+        if (next.segment.start() < segment.positionAfter(appendedLength)) {
+            abandoned.addLast(new AbandonedRoll(next, appendedLength));
+        } else {
+            next.close();
+        }
+    }
+
+    /** From this position on, a takeover may give the writes to an abandoned roll's segment. */
+    long unsettledFrom() {
+        return abandoned.isEmpty() ? Long.MAX_VALUE : abandoned.getFirst().next().segment.start();
     }
 
     @Override
@@ -109,6 +120,7 @@ public final class OpenSegment implements Loglet.Listener {
 
     void close() {
         appender.close();
+        abandoned.forEach(roll -> roll.next().close());
     }
 
     public String backend() {
@@ -123,21 +135,24 @@ public final class OpenSegment implements Loglet.Listener {
         return appendedLength;
     }
 
+    /** What is confirmed, less what an abandoned roll's segment lacks. */
     public long durableLength() {
-        return durableLength;
+        return abandoned.isEmpty()
+                ? confirmedLength
+                : Math.min(confirmedLength, segment.offsetOf(abandoned.getFirst().next().durableUntil()));
     }
 
     /** Whether it has confirmed less than it was given. */
     public boolean isAwaited() {
-        return durableLength < appendedLength;
+        return durableLength() < appendedLength;
     }
 
     boolean hasDurableCheckpoint() {
-        return durableLength >= segment.openingLength();
+        return durableLength() >= segment.openingLength();
     }
 
     long durableUntil() {
-        return segment.positionAfter(durableLength);
+        return segment.positionAfter(durableLength());
     }
 
     public long bytes() {
@@ -167,8 +182,8 @@ public final class OpenSegment implements Loglet.Listener {
         return appender.isFailing();
     }
 
-    /** Whether only a cut can make durable what it has been given. */
+    /** Whether it takes a cut to make durable what it has been given, or to settle which segment holds that. */
     public boolean isBroken() {
-        return broken || (isAwaited() && unconfirmed.isEmpty());
+        return broken || (!abandoned.isEmpty() && unconfirmed.isEmpty());
     }
 }

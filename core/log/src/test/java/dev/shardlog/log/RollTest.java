@@ -94,6 +94,25 @@ class RollTest extends ShardInMemory {
     }
 
     @Test
+    void aWriteOfAnAbandonedRollIsAlsoReleasedOnceThatRollsSegmentHasIt() {
+        append(ProducerId.issue(node));
+        send();
+        SegmentId next = roll();
+        send();
+        log.cut(HERE);
+        log.withdrawCut();
+        open().confirm();
+        segments.get(next).confirm();
+        assertThat(log.tail()).isEqualTo(3);
+        assertThat(log.mark().position()).as("what consumers may read").isEqualTo(2);
+        assertThat(log.current().isBroken()).as("a cut is asked for").isTrue();
+
+        takeOver();
+        assertThat(log.tail()).isEqualTo(3);
+        assertThat(holderOf(2)).isEqualTo(next);
+    }
+
+    @Test
     void aRebuildFinishesARollWhoseSegmentHasEveryWrite() {
         append(ProducerId.issue(node));
         SegmentId next = roll();

@@ -114,7 +114,6 @@ class LinkInDoubtTest {
     }
 
     @Test
-    @KnownBug(id = "hang-862", failsWith = "the write of the replaced roll")
     void thatWriteNeedsNoNextOne() {
         assertAWriteOutlivesItsRoll(() -> {});
     }
