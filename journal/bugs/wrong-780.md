@@ -1,6 +1,6 @@
 # wrong-780: an outage aged deletions across a takeover
 
-**Fixed,** by taking [wrong-672](wrong-672.md)'s fix out. **Found by** a tester, a model, on real processes.
+**Fixed,** by taking [wrong-672](wrong-672.md)'s first fix out. **Found by** a tester, a model, on real processes.
 
 **How it showed.** The backends were dead for 30 s, and the writers were then restarted. An older version brought back deleted documents after under 30 s of health. The judge had been changed with that fix, and missed it.
 

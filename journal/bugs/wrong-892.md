@@ -1,6 +1,6 @@
 # wrong-892: an idle shard aged its deletions in an outage
 
-**Open in part.** **Found by** the tester of [wrong-850](wrong-850.md)'s fix, a model, on real processes.
+**Fixed.** **Found by** the tester of [wrong-850](wrong-850.md)'s fix, a model, on real processes.
 
 **How it showed.** The brokers and the bucket were paused for 63 s, and nobody wrote. Afterwards older external versions brought back 8 of 8 deleted documents.
 
@@ -10,7 +10,7 @@
 
 **Cost.** An idle shard on a dead backend remembers for longer, although a write would have made it fall back.
 
-**Left.** An idle shard on objects, whose service answers: `anIdleShardsDeadBucketDoesNotAgeIt` is expected to fail. Only a put shows that a bucket takes writes.
-Each writer would have to make one every second or two, for a minute after each deletion. That was not built.
+**Fix,** for the rest. A service that answers does not show that its bucket takes writes, nor a broker that its disk does. So while an idle shard remembers a deletion, its writer [probes the backend](../idle-time.md) each second.
+`anIdleShardsDeadBucketDoesNotAgeIt` failed first, and `itsAgeTakesNoPositionAndThenTheClusterGoesQuiet` shows that the probes end.
 
 **A slip.** The first form of the fix also asked an unwritable log for its segment, which would have stopped the writer. Reading caught it a minute later.

@@ -1,6 +1,7 @@
 package dev.shardlog.log;
 
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,10 @@ public final class Inheritance {
     final @Nullable Segment last;
     final ProducerTable producers;
     long timestamp;
+
+    /** A running time at or after the shard's last deletion, if it may have had one. */
+    long deletedMicros = ShardClock.NEVER;
+
     /** That of the last batch replayed. */
     @Nullable
     RollNote roll;
@@ -19,6 +24,7 @@ public final class Inheritance {
     private @Nullable Link adopted;
     private @Nullable Chain marked;
     private long gap;
+    private long idleMicros;
     private boolean tableLacksWrites;
 
     /** @param ended the segments before {@code last} */
@@ -38,6 +44,24 @@ public final class Inheritance {
     /** The new owner leaves a {@link Gap} of so many positions. */
     public void skip(long positions) {
         gap = positions;
+    }
+
+    /** The new owner's clock goes on after this time, unless the shard has been written since. */
+    public void credit(IdleTime idle) {
+        if (idle.position() == start() && idle.timestamp() == timestamp) {
+            idleMicros = idle.micros();
+        }
+    }
+
+    /** When the last batch was begun, with the cluster's present time. */
+    Now lastStamp(long clusterMicros) {
+        return new Now(clusterMicros, timestamp, producers.times().skippedMicros());
+    }
+
+    ShardClock resumeClock(Loop loop, LogOwner owner) {
+        return producers
+                .resumeClock(loop, owner, timestamp)
+                .after(lastStamp(owner.nowMicros()), idleMicros, deletedMicros);
     }
 
     /** Its table of producers does not tell of a loss that the log has had. */

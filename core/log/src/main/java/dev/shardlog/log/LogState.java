@@ -124,7 +124,8 @@ sealed interface LogState {
         return link == null
                 ? new Mark(current.segment.id(), settled)
                 : new Mark(
-                        requireNonNull(link.last()), Math.min(settled, link.next().start()));
+                        requireNonNull(link.last()),
+                        Math.min(settled, link.next().start()));
     }
 
     /**

@@ -109,7 +109,9 @@ public final class OpenSegment implements Loglet.Listener {
 
     /** From this position on, a takeover may give the writes to an abandoned roll's segment. */
     long unsettledFrom() {
-        return abandoned.isEmpty() ? Long.MAX_VALUE : abandoned.getFirst().next().segment.start();
+        return abandoned.isEmpty()
+                ? Long.MAX_VALUE
+                : abandoned.getFirst().next().segment.start();
     }
 
     @Override
@@ -139,7 +141,9 @@ public final class OpenSegment implements Loglet.Listener {
     public long durableLength() {
         return abandoned.isEmpty()
                 ? confirmedLength
-                : Math.min(confirmedLength, segment.offsetOf(abandoned.getFirst().next().durableUntil()));
+                : Math.min(
+                        confirmedLength,
+                        segment.offsetOf(abandoned.getFirst().next().durableUntil()));
     }
 
     /** Whether it has confirmed less than it was given. */

@@ -1,5 +1,7 @@
 package dev.shardlog.log;
 
+import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -10,10 +12,13 @@ import java.util.concurrent.TimeUnit;
  * that ages by timestamps would expire meanwhile, and a shard that an earlier release dated a year ahead would fill up.
  *
  * <p>Where it advances faster than the monotonic clock, the difference is <em>skipped</em>: it ages nothing. So is the time
- * between the last batch of one owner and the start of the next, who cannot tell it from a wrong date, and the time
- * of an {@linkplain #outageBeginsIn outage}.
+ * of an {@linkplain #outageBeginsIn outage}, and that between two owners, since the later cannot tell it from a wrong date. That
+ * begins with the earlier owner's last batch, or at the end of the {@link IdleTime} that it has recorded.
  */
 public final class ShardClock {
+    static final long NEVER = Long.MIN_VALUE;
+
+    private static final long DELETION_MICROS = TimeUnit.MICROSECONDS.convert(Limits.DELETION_MEMORY);
     private static final int NANOS_FOR_A_SLOW_MICRO = 2000;
 
     /** Readings of the cluster's time waver. Idempotency keys are kept ten times this much past their promise. */
@@ -30,12 +35,47 @@ public final class ShardClock {
 
     private long untilOutageMicros = Long.MAX_VALUE;
 
+    private Now lastStamp = new Now(0, 0, 0);
+
+    /** A running time at or after the last deletion. */
+    private long deletedMicros = NEVER;
+
     ShardClock(Loop loop, LogOwner owner, long lastMicros, long skippedMicros) {
         this.skippedMicros = skippedMicros;
         this.loop = loop;
         this.owner = owner;
         this.lastMicros = lastMicros;
         this.lastNs = loop.nowNs();
+    }
+
+    /** Goes on from an earlier owner's last batch, after which the shard has run for {@code idleMicros}. Returns this clock. */
+    ShardClock after(Now stamp, long idleMicros, long lastDeletedMicros) {
+        lastStamp = stamp;
+        lastMicros = Math.max(lastMicros, stamp.shardMicros() + idleMicros);
+        deletedMicros = lastDeletedMicros;
+        return this;
+    }
+
+    void logged(Entry entry, Now stamp) {
+        lastStamp = stamp;
+        if (entry.deletes()) {
+            deletedMicros = stamp.runningMicros();
+        }
+    }
+
+    /** The running time since the last batch, which must be released and end at this position. */
+    public IdleTime idleTimeAt(long position) {
+        return new IdleTime(position, lastStamp.shardMicros(), now().runningMicros() - lastStamp.runningMicros());
+    }
+
+    /** Whether a deletion may still have been remembered when the clock was last read. */
+    public boolean remembersDeletion() {
+        return lastMicros - skippedMicros < deletedMicros + DELETION_MICROS;
+    }
+
+    /** Whether a write that came this long after the last batch could still find a deletion remembered. */
+    public boolean remembersDeletionAfter(long idleMicros) {
+        return lastStamp.runningMicros() + idleMicros < deletedMicros + DELETION_MICROS;
     }
 
     /** By how much it is ahead of the cluster's time. */

@@ -81,10 +81,9 @@ public final class ShardLog {
         this.epoch = epoch;
         this.beginning = inheritance.beginning();
         this.producers = inheritance.producers;
-        this.clock = producers.resumeClock(loop, owner, inheritance.timestamp);
+        this.clock = inheritance.resumeClock(loop, owner);
         this.now = clock::now;
-        this.stamped = new Now(
-                owner.nowMicros(), inheritance.timestamp, producers.times().skippedMicros());
+        this.stamped = inheritance.lastStamp(owner.nowMicros());
         this.queue = new WriteQueue(inheritance.start());
         this.checkpoints = new CheckpointSchedule(producers, tuning, owner::mayCheckpoint);
         this.onReleased = batch -> owner.released(this, batch);
@@ -152,6 +151,7 @@ public final class ShardLog {
             owner.staged(this);
         }
         Receipt receipt = producers.add(entry, queue.next(), stamped.shardMicros(), stamped.clusterMicros());
+        clock.logged(entry, stamped);
         queue.stage(entry, receipt);
         return receipt;
     }

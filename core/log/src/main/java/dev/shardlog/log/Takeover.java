@@ -218,6 +218,10 @@ public final class Takeover {
             ProducerTable producers = ProducerTable.restore(tuning, checkpoint, nowMicros);
             Inheritance found = new Inheritance(
                     ended, last, length, producers, pieces.getFirst().timestamp());
+            if (asOf > 0) {
+                // A checkpoint does not say whether the writes before it deleted anything.
+                found.deletedMicros = pieces.getFirst().runningMicros();
+            }
             return replay(written < end ? found.afterLoss() : found, source.get(), asOf, written, FIRST_REPLAY_BYTES);
         });
     }
@@ -276,9 +280,7 @@ public final class Takeover {
 
     private CompletableFuture<Inheritance> replay(
             Inheritance found, Segment segment, long from, long end, int maxBytes) {
-        found.producers.tidy(
-                from,
-                new Now(nowMicros, found.timestamp, found.producers.times().skippedMicros()));
+        found.producers.tidy(from, found.lastStamp(nowMicros));
         found.producers.pack(from, 0);
         memory.accept(found.producers.heapBytes());
         if (from == end) {
@@ -293,6 +295,9 @@ public final class Takeover {
                             .add(entry, position, batch.timestamp(), nowMicros)
                             .released();
                     position += entry.count();
+                    if (entry.deletes()) {
+                        found.deletedMicros = Math.max(found.deletedMicros, batch.runningMicros());
+                    }
                 }
                 found.producers.times().observe(batch.timestamp(), batch.skippedMicros());
                 found.timestamp = Math.max(found.timestamp, batch.timestamp());

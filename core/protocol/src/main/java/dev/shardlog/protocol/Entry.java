@@ -278,6 +278,16 @@ public final class Entry {
         return false;
     }
 
+    /** Whether some write deletes a document. It reads only the writes' headers. */
+    public boolean deletes() {
+        int limit = at + size();
+        int next = writesAt();
+        while (next < limit && array[next] != Op.DELETE.code()) {
+            next += (int) lengthOfWriteAt(next);
+        }
+        return next < limit;
+    }
+
     private long lengthOfWriteAt(int start) {
         return WRITE_HEADER_BYTES
                 + Byte.toUnsignedLong(array[start + 1])

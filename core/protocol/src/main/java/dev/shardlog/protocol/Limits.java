@@ -20,6 +20,9 @@ public final class Limits {
     /** How long a shard remembers an idempotency key, at least. */
     public static final Duration KEY_LIFETIME = Duration.ofMinutes(5);
 
+    /** How long a shard remembers a deletion's version, outages aside. It is OpenSearch's default for {@code gc_deletes}. */
+    public static final Duration DELETION_MEMORY = Duration.ofSeconds(60);
+
     /** How many entries with idempotency keys a shard remembers at most. */
     public static final int SHARD_KEYS = 262_144;
 

@@ -37,6 +37,7 @@ import dev.shardlog.writer.cuts.SegmentPolicy;
 import dev.shardlog.writer.health.Contacts;
 import dev.shardlog.writer.health.Fallback;
 import dev.shardlog.writer.health.Meters;
+import dev.shardlog.writer.health.OutageWatch;
 import dev.shardlog.writer.health.PlaceTrials;
 import dev.shardlog.writer.health.StallTimer;
 import dev.shardlog.writer.intake.DetourServer;
@@ -88,6 +89,7 @@ public final class Writer {
     private final TableBudget tables;
     private final Takeovers takeovers;
     private final Fallback fallback;
+    private final OutageWatch outages;
     private final Meters meters;
     private final SegmentPolicy steering;
     private final Linker linker;
@@ -121,6 +123,7 @@ public final class Writer {
         this.aliases = new AliasFence(loop, metadata, shards, producers);
         this.contacts = new Contacts(loop, network, metadata);
         this.fallback = new Fallback(loop, metadata, backends, shards, contacts);
+        this.outages = new OutageWatch(loop, metadata, backends, shards, contacts);
         this.meters = new Meters(loop, metadata, fallback);
         this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
@@ -261,7 +264,7 @@ public final class Writer {
         intake.expire();
         tables.recount(metadata.state());
         fallback.watch();
-        watchForOutages();
+        outages.watch();
         budget.watch();
         dates.check();
         steer.request();
@@ -305,21 +308,6 @@ public final class Writer {
                 silent,
                 List.of(),
                 contacts.report(distrusted, fallback.cannotAppend())));
-    }
-
-    /** An outage begins once a shard has been unable to take writes for a while. A pause is one too, since it stops these calls. */
-    private void watchForOutages() {
-        for (OwnedShard shard : shards.all()) {
-            ShardLog log = shard.log();
-            if (log != null) {
-                long stuckNs = log.isWritable()
-                        ? Math.max(
-                                shard.progress.unreleased().toNanos(),
-                                contacts.silenceOf(log.segment().backend()).toNanos())
-                        : loop.nowNs() - shard.gainedNs;
-                log.clock().outageBeginsIn(loop.timings().unwritable().minusNanos(stuckNs));
-            }
-        }
     }
 
     private List<Integer> silentShards() {

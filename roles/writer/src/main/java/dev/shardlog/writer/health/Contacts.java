@@ -74,7 +74,7 @@ public final class Contacts {
         return linkTo(backend).contact().isWithin(loop.timings().linkSilence());
     }
 
-    public Duration silenceOf(String backend) {
+    Duration silenceOf(String backend) {
         return Duration.ofNanos(loop.awakeNs() - linkTo(backend).heardNs);
     }
 

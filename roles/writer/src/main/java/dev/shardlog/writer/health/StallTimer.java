@@ -26,6 +26,7 @@ public final class StallTimer {
     private long heldSinceNs;
     private long nowNs;
     private boolean stranded;
+    private boolean justReleased;
 
     public StallTimer(Loop loop) {
         this.loop = loop;
@@ -40,6 +41,7 @@ public final class StallTimer {
         nowNs = loop.awakeNs();
         OpenSegment segment = log == null ? null : log.current();
         boolean released = log != null && log.tail() != tail;
+        justReleased = released && sampled != null;
         boolean confirmed = segment != null && segment.progressNs() > progressNs;
         if (backend.isEmpty() || !backend.equals(awaited) || released) {
             stalledSinceNs = nowNs;
@@ -89,6 +91,11 @@ public final class StallTimer {
     /** For how long the awaited backend has kept this shard waiting, in however many segments. */
     Duration held() {
         return Duration.ofNanos(Math.max(nowNs - heldSinceNs, oldestWait().toNanos()));
+    }
+
+    /** Whether the log released writes between the last two ticks. */
+    boolean hasJustReleased() {
+        return justReleased;
     }
 
     /** Notes that the shard waits for no queue, and that a fallback has had its time. It holds until the next release. */

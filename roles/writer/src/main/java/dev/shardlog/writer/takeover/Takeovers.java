@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.IdleTimes;
 import dev.shardlog.cluster.LogArchive;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
@@ -249,6 +250,7 @@ public final class Takeovers {
             loop.schedule(PAUSE, () -> resume(owned, found));
             return;
         }
+        IdleTimes.of(metadata.state(), owned.number).ifPresent(found::credit);
         found.endNamedProducersIfLost(metadata.state().version());
         ShardLog log =
                 new ShardLog(loop, chains, tuning, events, owned.number, owned.epoch, found, first.get(), announcement);

@@ -43,9 +43,8 @@ public final class Notes {
             new Field(FieldType.KEYWORD, false, false, Field.NO_LIMIT, null, Collections.emptyNavigableMap());
     public static final Mapping MAPPING =
             new Mapping(INDEX, 0, Map.of(UNTIL, Field.of(FieldType.LONG), OUTCOME, SOURCE_ONLY));
-    /** OpenSearch's default for {@code gc_deletes}. */
-    private static final long DELETION_MICROS = TimeUnit.SECONDS.toMicros(60);
 
+    private static final long DELETION_MICROS = TimeUnit.MICROSECONDS.convert(Limits.DELETION_MEMORY);
     private static final long OUTCOME_MICROS = 2 * TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
     private static final long SWEEP_MICROS = TimeUnit.MINUTES.toMicros(1);
 

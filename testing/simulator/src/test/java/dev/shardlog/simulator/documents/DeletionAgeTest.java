@@ -2,13 +2,16 @@ package dev.shardlog.simulator.documents;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.IdleTimes;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.log.IdleTime;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.simulator.jobs.JobScene;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deletion's version is forgotten after 60 s in which its shard took writes, however often that changes hands. */
@@ -89,12 +92,66 @@ class DeletionAgeTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-892", failsWith = "the older version after the outage")
     void anIdleShardsDeadBucketDoesNotAgeIt() {
+        switchToObjects();
+        assertAnIdleOutageDoesNotAgeIt();
+    }
+
+    private void switchToObjects() {
         assertThat(scene.tryTo("POST /_log/switch", "{'to':'objects'}").status())
                 .isEqualTo(202);
         scene.world.runFor(Duration.ofSeconds(2));
-        assertAnIdleOutageDoesNotAgeIt();
+    }
+
+    /** The heir finds the deletion in the log's tail, or behind the checkpoint of the switch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anHeirTakesNeitherAnEarlierNorALaterOutageOfTheBucketForIdleTime(boolean deletesOnObjects) {
+        switchToObjects();
+        if (deletesOnObjects) {
+            scene.tryTo("DELETE /shop/_doc/a?version_type=external&version=101", "");
+        }
+        for (int round = 0; round < 2; round++) {
+            SimBucket.Rule outage = scene.cluster.bucket().refuse(call -> true);
+            scene.cluster
+                    .names(Role.BROKER)
+                    .forEach(name -> scene.cluster.node(name).pause());
+            scene.world.runFor(Duration.ofSeconds(65));
+            outage.lift();
+            scene.cluster
+                    .names(Role.BROKER)
+                    .forEach(name -> scene.cluster.node(name).resume());
+            restartWriters();
+        }
+        assertThat(putOlderVersion()).isEqualTo(409);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"17,409", "23,201"})
+    void idleTimeAddsUpAcrossTakeovers(int secondsEach, int status) {
+        for (int round = 0; round < 3; round++) {
+            scene.world.runFor(Duration.ofSeconds(secondsEach));
+            restartWriters();
+        }
+        assertThat(putOlderVersion()).isEqualTo(status);
+    }
+
+    @Test
+    void itsAgeTakesNoPositionAndThenTheClusterGoesQuiet() {
+        switchToObjects();
+        int shard = Write.shardOf("shop", "a", 4);
+        scene.world.runFor(Duration.ofSeconds(65));
+        IdleTime recorded = IdleTimes.of(scene.cluster.state(), shard).orElseThrow();
+        SimBucket.Rule puts = scene.cluster
+                .bucket()
+                .hold(call -> call.verb() == SimBucket.Verb.PUT && call.key().contains("log/shared/"));
+        scene.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(puts.hits()).isZero();
+        assertThat(IdleTimes.of(scene.cluster.state(), shard)).contains(recorded);
+        puts.lift();
+        assertThat(scene.ask("PUT /shop/_doc/a", "{}").path("_seq_no").longValue())
+                .isEqualTo(2);
     }
 
     private void assertAnIdleOutageDoesNotAgeIt() {
@@ -121,7 +178,6 @@ class DeletionAgeTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-672", failsWith = "the deletion is forgotten")
     void itAgesWhileTheShardIsIdleBeforeATakeover() {
         scene.world.runFor(Duration.ofSeconds(70));
         restartWriters();
